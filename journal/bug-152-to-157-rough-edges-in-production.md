@@ -10,6 +10,9 @@ A review of `5c0b2fb9` ran Trellis as operators would. These findings lose no mo
 | 156 | A proxy that speaks HTTP/1.1 gave "frame with invalid size". `token=Firm%20Vault` did not find "Firm Vault". An S3 prefix with `ü` was stored percent-encoded | The client speaks only HTTP/2, and does not say so. Neither URI is percent-decoded. A byte order mark and a LATIN1 database were part of this bug, and are mended |
 | 157 | With 160,000 status checks a second, the lab's load grew to 40 GB, and reported an idle network as having failed | Waits count from when a payment fell due, and the verdict ignores how late the load itself was |
 
-**The tests** are expected to fail, and each shows one case of its bug. That of 157 is `a_load_that_fell_behind_is_not_taken_for_a_slow_network`, and the others are in `tests/gateway/known_issues.test.js`.
+**The tests** are expected to fail, and each shows one case of its bug. They are in `tests/gateway/known_issues.test.js`.
 
 **152 is mended,** and its test now passes. [The gateway's engine](the-gateways-engine.md#the-database) says how.
+
+**157 is mended.** A run stops as void once more than one of its payments in a hundred has left over 1 s late, and its phases are then not judged. The tests are
+`a_load_that_fell_behind_is_not_taken_for_a_slow_network` and `a_load_that_falls_behind_stops_and_waits_for_no_client`.

@@ -15,6 +15,7 @@ use super::hedgers::Hedgers;
 use super::line::{Line, Verdict};
 use super::mix::Mix;
 use super::order::{Mint, Order, Signed};
+use super::punctuality::Punctuality;
 use crate::clock::{Clock, Micros, SECOND, micros};
 use crate::record::{Ask, Errand, Word};
 use crate::workload::Flaw;
@@ -33,6 +34,7 @@ pub struct Clients {
     pub lines: Vec<Line>,
     /// With these, payments are not sent by the retry rules.
     pub hedgers: Option<Hedgers>,
+    pub punctuality: Punctuality,
     pub endings: mpsc::Sender<Ending>,
 }
 
@@ -118,6 +120,7 @@ impl Clients {
         let (from, mut rng) = (ending.errand.timed_from, SmallRng::seed_from_u64(task.seed));
         let node = self.entrances.unless_avoided(task.node, phase, &mut rng);
         let signed = self.mint.sign(&order, self.clock.unix_ms(from));
+        self.punctuality.note(from, self.clock.now());
         for _ in 0..task.spoiled_copies {
             self.lines[node].ask(Ask::Invalid(Flaw::SpoiledCopy), &signed.spoiled());
         }

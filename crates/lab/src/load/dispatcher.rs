@@ -82,11 +82,14 @@ impl Dispatcher<'_> {
         }
     }
 
-    /// Returns once every client is done.
-    pub fn finish(mut self) -> Books {
+    /// Keeps the books until every client is done.
+    pub fn wait_for_clients(&mut self) {
         while let Ok(ending) = self.endings.recv() {
             self.book(ending);
         }
+    }
+
+    pub fn finish(self) -> Books {
         self.progress.finish_and_clear();
         self.books
     }

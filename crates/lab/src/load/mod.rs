@@ -11,6 +11,7 @@ mod hedgers;
 mod line;
 mod mix;
 mod order;
+mod punctuality;
 mod spender;
 
 #[cfg(test)]
@@ -29,6 +30,7 @@ pub use entry::EntryShares;
 pub use line::Habits;
 pub use mix::Mix;
 pub use order::{Mint, Order, Signed};
+pub use punctuality::{MOST_LATE, Punctuality};
 pub use spender::{Spender, Void};
 
 use self::client::Clients;
@@ -71,7 +73,7 @@ pub struct Load {
 }
 
 impl Load {
-    /// Blocks until the last phase is over and every client is done. The record has no polls yet.
+    /// Blocks until the last phase is over and every client is done, or the run is void. The record has no polls yet.
     pub fn run(mut self, clock: Clock) -> anyhow::Result<(Record, Option<Void>)> {
         // The runtime's threads inherit it. Where it is not allowed, the report shows what that cost in lateness.
         _ = rustix::process::setpriority_process(None, NICENESS);
@@ -80,12 +82,7 @@ impl Load {
         let logs: Vec<Arc<Log>> = self.urls.iter().map(|_| Arc::default()).collect();
         let (clients, endings) = self.clients(clock, &logs)?;
         let (mut rng, progress) = (SmallRng::seed_from_u64(self.seed), self.progress_bar()?);
-        let most: f64 = self
-            .workload
-            .phases
-            .iter()
-            .map(|phase| phase.highest_rate() * phase.duration_s)
-            .sum();
+        let most = self.most_payments();
         let (spender, books) = (
             &mut self.spender,
             Books::with_room_for(MOST_ROOM.min((1.01 * most) as usize)),
@@ -112,20 +109,33 @@ impl Load {
                     )
                     .try_for_each(|due| {
                         dispatcher.wait_for(&clients, due.max(1));
+                        clients.punctuality.check()?;
                         dispatcher.dispatch(&clients, number, due)
                     })
                 });
         drop(clients);
-        let errands = dispatcher.finish().errands;
+        match void {
+            Ok(()) => dispatcher.wait_for_clients(),
+            Err(void) => dispatcher.progress.suspend(|| eprintln!("{void}")),
+        }
         // This ends the requests that nobody waits for any more, which puts them in the logs.
         drop(entered);
         drop(runtime);
+        let errands = dispatcher.finish().errands;
         let mut record = Record {
             errands,
             ..Record::default()
         };
         logs.iter().for_each(|log| log.move_to(&mut record));
         Ok((record, void.err()))
+    }
+
+    fn most_payments(&self) -> f64 {
+        let phases = self.workload.phases.iter().enumerate();
+        let payments = phases.map(|(number, phase)| {
+            phase.highest_rate() * phase.duration_s * self.carried.of_firms(number, &self.firms)
+        });
+        payments.sum()
     }
 
     fn runtime(&self) -> std::io::Result<tokio::runtime::Runtime> {
@@ -191,6 +201,7 @@ impl Load {
                 entrances,
                 lines,
                 hedgers,
+                punctuality: Punctuality::of(self.most_payments() as u64),
                 endings,
             }),
             ended,

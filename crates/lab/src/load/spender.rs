@@ -28,6 +28,10 @@ pub enum Void {
         "the run is void: this host has none of the wallets that the traffic names; use fewer load hosts"
     )]
     NoWallets,
+    #[error(
+        "the run is void: the load fell behind, and sent more than one payment in a hundred over 1 s late; give it more cores or a lower rate"
+    )]
+    Behind,
 }
 
 pub struct Spender {

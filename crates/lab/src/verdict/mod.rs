@@ -22,7 +22,9 @@ use self::costs::Costs;
 use self::phases::PhaseFigures;
 use crate::catch_up;
 use crate::check::{CatchUp, Findings, Promise, Timeline};
+use crate::clock::seconds;
 use crate::faults::Episode;
+use crate::load::{MOST_LATE, Void};
 use crate::measure::{Heard, SlowPayment, TICK, Tally, Tick};
 use crate::plan::{Options, Setting};
 use crate::report::Report;
@@ -131,7 +133,14 @@ pub fn judge(
 
     let tally = &clients.tally;
     let observations = Observations::new(&hosts, &clients);
-    let phases = phases::figures(setting, tally, &observations, &mut findings);
+    let mut of_phases = Findings::default();
+    let phases = phases::figures(setting, tally, &observations, &mut of_phases);
+    let behind = Void::Behind.to_string();
+    match findings.misses.contains(&behind) {
+        true => {}
+        false if tally.lateness.quantile_s(0.99) > seconds(MOST_LATE) => findings.miss(behind),
+        false => findings.absorb(of_phases),
+    }
     let arrival = hosts
         .iter()
         .find_map(|host| host.arrival)

@@ -10,6 +10,7 @@ use trellis_ledger::{Hash, PaymentView};
 
 use crate::clock::{Clock, SECOND, unix_ms};
 use crate::fixtures::setting;
+use crate::load::Void;
 use crate::record::{Ask, Exchange, Record};
 use crate::run::{Site, load_of};
 
@@ -22,6 +23,22 @@ fn record(traffic: &str, at_first: PaymentStatus, times: usize) -> Record {
 }
 
 fn record_of(hedges: bool, traffic: &str, at_first: PaymentStatus, times: usize) -> Record {
+    let (record, void) = run(hedges, traffic, at_first, times, 0);
+    assert!(
+        void.is_none()
+            && record.errands.len() > 5
+            && record.errands.iter().all(|errand| errand.ledger == Some(1))
+    );
+    record
+}
+
+fn run(
+    hedges: bool,
+    traffic: &str,
+    at_first: PaymentStatus,
+    times: usize,
+    late_ms: u64,
+) -> (Record, Option<Void>) {
     let setting = setting(&format!("{WORKLOAD}{traffic}"));
     let genesis = crate::genesis::make(
         &setting.wallets,
@@ -82,13 +99,20 @@ fn record_of(hedges: bool, traffic: &str, at_first: PaymentStatus, times: usize)
     load.habits.hedges = hedges;
     load.urls.fill(listener.local_addr().unwrap().to_string());
     runtime.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
-    let (record, void) = load.run(Clock::starting_at(unix_ms())).unwrap();
-    assert!(
-        void.is_none()
-            && record.errands.len() > 5
-            && record.errands.iter().all(|errand| errand.ledger == Some(1))
+    load.run(Clock::starting_at(unix_ms() - late_ms)).unwrap()
+}
+
+#[test]
+fn a_load_that_falls_behind_stops_and_waits_for_no_client() {
+    let (record, void) = run(
+        false,
+        "[[phase]]\nname = 'q'\nduration_s = 10\nrate = 40",
+        PaymentStatus::Pending,
+        usize::MAX,
+        3_000,
     );
-    record
+    assert_eq!(void, Some(Void::Behind));
+    assert!(record.errands.is_empty());
 }
 
 /// For each payment, its tries in order.

@@ -255,7 +255,6 @@ fn a_host_that_hands_nothing_back_fails_the_run() {
 }
 
 #[test]
-#[should_panic(expected = "the network is blamed")] // Expected to fail: bug 157.
 fn a_load_that_fell_behind_is_not_taken_for_a_slow_network() {
     let mut errands = errands(|_| 30.5);
     for errand in &mut errands {
@@ -266,4 +265,5 @@ fn a_load_that_fell_behind_is_not_taken_for_a_slow_network() {
         misses.iter().all(|miss| !miss.contains("p99")),
         "the network is blamed, though it took 0.5 s: {misses:?}"
     );
+    assert!(misses.iter().any(|miss| miss.contains("the run is void")));
 }
