@@ -35,9 +35,18 @@ struct Args {
     seeds: u64,
     #[arg(long, value_parser = parse_lie)]
     lie: Option<Lie>,
-    /// Every sync takes this long while the waits are measured.
+    /// Syncs take this long while the waits are measured...
     #[arg(long)]
     sync_ms: Option<u64>,
+    /// ...or so many in a thousand do.
+    #[arg(long, default_value_t = 1_000)]
+    per_mille: u64,
+    /// Every link gains this much, each way.
+    #[arg(long)]
+    delay_ms: Option<u64>,
+    /// Each machine's processors, in thousandths of a core.
+    #[arg(long, default_value_t = 2_000)]
+    millicores: u64,
 }
 
 fn parse_lie(name: &str) -> Result<Lie> {
@@ -69,6 +78,7 @@ fn run(args: &Args, network: &Network, seed: u64) -> Result<String> {
             .map(|(node, lie)| (NodeId(*node as u16), Conduct::Lies(*lie)))
             .collect(),
         hardware: Some(Hardware {
+            millicores: args.millicores,
             packet_bytes: 60_000,
             ..Hardware::default()
         }),
@@ -90,8 +100,12 @@ fn run(args: &Args, network: &Network, seed: u64) -> Result<String> {
         world.begin(Fault::SlowDisk {
             machines: Vec::from_iter(0..world.machine_count()),
             sync_ms,
-            per_mille: 1_000,
+            per_mille: args.per_mille,
         });
+    }
+    if let Some(ms) = args.delay_ms {
+        let machines = Vec::from_iter(0..world.machine_count());
+        world.begin(Fault::Delay { machines, ms });
     }
     world.start_meter();
     load.run(&mut world, 1_000 * args.seconds).map_err(broken)?;

@@ -1,17 +1,17 @@
 //! A voter's duty: checking batches as they come, and saying which it holds and has found well signed.
 //!
-//! The coming leaders need that word at once, since they [list](super::listing) only what a quorum has acknowledged. Each is told
-//! of all that is waiting when its turn comes near, and then of what is new. So a word that is lost costs one slot at most.
+//! The coming leaders [list](super::listing) by that word. Each is told of all that is waiting when its turn comes near, and then
+//! of what is new, until just after it has proposed. So a word that is lost costs one slot at most.
 //! A batch's author is told too, so that its lane can tell full links from slow slots.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{Batch, Checked, PublicKey};
-use trellis_quorum::NodeSet;
+use trellis_quorum::{NodeId, NodeSet};
 
 use super::Availability;
 use super::limits::{
-    ACKNOWLEDGED_PER_LANE, CHECKS_PER_INTERVAL, HAVE_WAIT_MS, LONGEST_CHECK_GAP_MS,
+    ACKNOWLEDGED_PER_LANE, CHECKS_PER_INTERVAL, GRACE_MS, HAVE_WAIT_MS, LONGEST_CHECK_GAP_MS,
     MAX_ACKNOWLEDGED,
 };
 use crate::common::bodies::Turn;
@@ -22,7 +22,7 @@ use crate::{Acknowledgement, Effect, Halt, Message};
 #[derive(Default)]
 pub(super) struct Acknowledging {
     /// What the leader of each coming turn has been told.
-    told: BTreeMap<Turn, BTreeSet<ShortHash>>,
+    told: BTreeMap<(u64, NodeId), BTreeSet<ShortHash>>,
     /// When they were last told, and whether a batch has been checked since.
     told_ms: u64,
     has_news: bool,
@@ -44,7 +44,7 @@ impl Acknowledging {
     /// What was sent to `peer` may have been lost.
     pub fn on_link_up(&mut self, view: &View, peer: &PublicKey) {
         let node = view.roster().id(peer);
-        self.told.retain(|turn, _| Some(turn.leader) != node);
+        self.told.retain(|(_, leader), _| Some(*leader) != node);
     }
 
     /// The coming leaders will be told everything again.
@@ -54,7 +54,7 @@ impl Acknowledging {
 }
 
 impl Availability {
-    /// `turns` are those whose leaders have yet to propose, and soon will.
+    /// `turns` are those whose leaders will soon propose, or whose slots are under way.
     pub fn acknowledge(
         &mut self,
         cx: &mut Context,
@@ -68,12 +68,19 @@ impl Availability {
         // A voter sends every node a vote in each slot, so these seldom need a packet of their own.
         for (lane, batches) in for_authors {
             let author = NodeSet::from_iter(cx.roster().id(&lane)) - cx.membership.only_me();
-            cx.piggyback_to(author, Message::Have(batches), HAVE_WAIT_MS);
+            cx.piggyback_to(
+                author,
+                Message::Have(batches),
+                interval_ms.clamp(HAVE_WAIT_MS, 2 * HAVE_WAIT_MS),
+            );
         }
         let gap_ms = (interval_ms / CHECKS_PER_INTERVAL).min(LONGEST_CHECK_GAP_MS);
-        self.hurry_checks(cx, gap_ms)?;
+        // A leader lists only what it has checked itself, and lanes cut their batches at the last moment.
+        let is_ours = |it: &Turn| Some(it.leader) == cx.membership.me && it.nominated_ms.is_none();
+        self.hurry_checks(cx, gap_ms * u64::from(!turns.iter().any(is_ours)))?;
         let it = &mut self.acknowledging;
-        it.told.retain(|turn, _| turns.contains(turn));
+        it.told
+            .retain(|key, _| turns.iter().any(|it| (it.slot, it.leader) == *key));
         if it.told.len() < turns.len() || it.has_news && cx.is_due(it.told_ms + gap_ms / 2) {
             self.tell_leaders(cx, turns);
         }
@@ -99,13 +106,16 @@ impl Availability {
         let mut sound = Vec::from_iter(self.pool.authenticate(cx.network).sound());
         sound.sort_by_key(|held| (held.batch.lane(), held.batch.number()));
         for &turn in turns {
+            let latest_ms = turn.nominated_ms.map_or(u64::MAX, |ms| ms + 2 * GRACE_MS);
             let lanes = sound.chunk_by(|a, b| a.batch.lane() == b.batch.lane());
             let waiting = lanes.flat_map(|lane| {
-                let waiting = lane.iter().filter(|held| held.waits_for(state, turn.slot));
+                let waiting = lane.iter().filter(|held| {
+                    held.waits_for(state, turn.slot) && held.arrived_ms <= latest_ms
+                });
                 waiting.take(ACKNOWLEDGED_PER_LANE)
             });
-            let is_first = !it.told.contains_key(&turn);
-            let told = it.told.entry(turn).or_default();
+            let is_first = !it.told.contains_key(&(turn.slot, turn.leader));
+            let told = it.told.entry((turn.slot, turn.leader)).or_default();
             let room = MAX_ACKNOWLEDGED - told.len();
             let names = waiting.map(|held| short_hash(&held.batch.hash()));
             let mut word = Acknowledgement {
@@ -122,7 +132,7 @@ impl Availability {
                     word.sign(cx.network, &cx.config.key);
                     to = to | cx.carriers();
                 }
-                if Some(&turn) == turns.last() {
+                if turns.last().is_some_and(|it| it.slot == turn.slot) {
                     to = to | self.neighbours.nodes;
                 }
                 cx.send_to(to, Message::Acknowledgement(Box::new(word)));

@@ -323,7 +323,7 @@ impl Availability {
         let slot = request.slot;
         let draft = self.slots.get_mut(&slot).and_then(|open| open.draft.take());
         let is_new = draft.is_none();
-        let manifest = draft.unwrap_or_else(|| self.choose_batches(cx, slot));
+        let manifest = draft.unwrap_or_else(|| self.choose_batches(cx, request));
         let proposal = Proposal::sign_with_advice(
             &cx.config.key,
             cx.state.slot(slot),

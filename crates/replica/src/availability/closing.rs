@@ -48,11 +48,15 @@ impl Availability {
         {
             body.valid.take_if(|is_valid| !*is_valid);
         }
-        self.acknowledged.retain(|slot, _| *slot > view.tip());
+        let acknowledged = self.acknowledged.remove(&view.tip()).unwrap_or_default();
+        self.punctuality.on_ledger(view, |batch| {
+            view.chain.has_just_changed_map() || acknowledged.has_quorum(view, batch)
+        });
         if view.chain.has_just_changed_map() {
             // Nodes have other numbers now.
             self.acknowledged.clear();
             self.acknowledging.begin_anew();
+            self.late_budgets.clear();
             self.early.retain(|key, _| view.chain.is_member(key));
         }
         self.neighbours.on_ledger(view);

@@ -2,6 +2,7 @@
 
 use trellis_ledger::MAX_MANIFEST_BATCHES;
 
+use crate::basics::backoff::Backoff;
 use crate::context::peers::NEAR_MS;
 
 // Proposals and their bodies.
@@ -47,16 +48,22 @@ pub(super) const FIRM_POOL_LEDGERS: u64 = 2;
 /// A voter has new batches checked this many times from one slot to the next...
 pub(super) const CHECKS_PER_INTERVAL: u64 = 4;
 /// ...and at least this often.
-pub(super) const LONGEST_CHECK_GAP_MS: u64 = 30;
-/// So much of each firm's batches in one proposal needs only a quorum. It is about 500 payments.
+pub(super) const LONGEST_CHECK_GAP_MS: u64 = 100;
+/// So much of each firm's batches in one proposal need not have reached nearly all voters. It is about 500 payments.
 pub(super) const BASE_SHARE_BYTES: u64 = 128 << 10;
+/// For how many ledgers a leader lists none of a firm's batches early, once one of those has reached the voters late.
+pub(super) const LATE_FIRM_LEDGERS: Backoff = Backoff {
+    first: 16,
+    factor: 4,
+    most: 1_024,
+};
 /// A leader is told of this many of a lane's waiting batches, the oldest, so that no lane crowds out the others.
 pub(super) const ACKNOWLEDGED_PER_LANE: usize = 64;
 /// The most batches that one voter can acknowledge for one slot.
 pub(super) const MAX_ACKNOWLEDGED: usize = 2 * MAX_MANIFEST_BATCHES;
 /// The most batches that we note to be lacking on the word of one neighbour.
 pub(super) const MAX_GAPS: usize = 128;
-/// How long the word to a batch's author waits for a vote whose packet it can share.
+/// The word to a batch's author waits an interval for a vote whose packet it can share, but from this to twice this long.
 pub(super) const HAVE_WAIT_MS: u64 = 200;
 
 // Spreading batches through forwarders.

@@ -1,8 +1,9 @@
-//! A leader's duty: listing only those batches that voters have [acknowledged](super::acknowledging).
+//! A leader's duty: listing only batches that it has checked, and that will not keep the voters waiting.
 //!
-//! 1. A batch needs a quorum. So one that is withheld, late or badly signed is never listed, and delays only its own lane.
-//! 2. Beyond a base share for each firm, it needs nearly all the voters that are heard. Otherwise one firm's burst would go at
-//!    the pace of the quickest quorum, and the other voters' clients would wait behind it.
+//! 1. It lists whatever nearly all the voters that are heard have [acknowledged](super::acknowledging).
+//! 2. Beyond that each firm has a base share, for which a quorum is enough. With more, one firm's burst would go at the pace of
+//!    the quickest quorum, and the other voters' clients would wait behind it.
+//! 3. A [punctual](super::punctuality) firm's share needs no acknowledgement yet.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +14,7 @@ use super::Availability;
 use super::limits::{BASE_SHARE_BYTES, MAX_ACKNOWLEDGED, OUTLINE_WINDOWS};
 use super::outcomes::carries_a_restart;
 use super::pool::{Held, share_out, weight};
-use crate::common::bodies::COMING_LEADERS;
+use crate::common::bodies::{COMING_LEADERS, ProposalRequest};
 use crate::context::{Class, Context, Relayed, View};
 use crate::wire::message::{ShortHash, short_hash};
 use crate::{Acknowledgement, Message};
@@ -34,29 +35,37 @@ impl Acknowledged {
         view.membership.federation.holds_a_quorum(&holders)
     }
 
-    /// Those of one firm's `waiting` batches, oldest first, that the two rules allow.
+    /// Those of one firm's `waiting` batches, oldest first, that the rules allow.
     ///
     /// A lane's later batches can make an earlier one stale, so they wait behind it. But after a window it is overdue, and
     /// probably lost. One overdue batch also counts as within the share, however large, so that no minority can keep it out.
-    fn allowed<'a>(&self, view: &View, waiting: Vec<&'a Held>) -> Vec<&'a Batch> {
+    fn allowed<'a>(
+        &self,
+        view: &View,
+        waiting: Vec<&'a Held>,
+        may_be_early: impl Fn(&Held) -> bool,
+    ) -> Vec<&'a Batch> {
         let (me, federation) = (view.membership.only_me(), &view.membership.federation);
         let heard = NodeSet::from_iter(self.0.keys().copied());
         let (mut allowed, mut bytes, mut stopped) = (Vec::new(), 0, BTreeSet::new());
+        let mut is_punctual = true;
         for held in waiting {
             let batch = &held.batch;
             if stopped.contains(&batch.lane()) {
                 continue;
             }
             let holders = self.holders_of(batch) | me;
+            let has_quorum = federation.holds_a_quorum(&holders);
             let is_overdue = view.tip() > held.kept_at + view.window();
-            let is_in_share = bytes + weight(batch) <= BASE_SHARE_BYTES || bytes == 0 && is_overdue;
-            if held.is_sound()
-                && federation.holds_a_quorum(&holders)
-                && (is_in_share || view.could_all_lie(heard - holders))
-            {
+            let is_in_share =
+                bytes + weight(batch) <= BASE_SHARE_BYTES || bytes == 0 && is_overdue && has_quorum;
+            is_punctual &= has_quorum || !held.is_sound() || may_be_early(held);
+            if held.is_sound() && has_quorum && view.could_all_lie(heard - holders) {
+                allowed.push(batch);
+            } else if held.is_sound() && is_in_share && (has_quorum || is_punctual) {
                 bytes += weight(batch);
                 allowed.push(batch);
-            } else if !is_overdue || federation.holds_a_quorum(&holders) {
+            } else if !is_overdue || has_quorum {
                 stopped.insert(batch.lane());
             }
         }
@@ -101,15 +110,28 @@ impl Availability {
     }
 
     /// The manifest of our proposal. It leaves out what earlier slots have listed.
-    pub(super) fn choose_batches(&mut self, cx: &mut Context, slot: u64) -> Vec<BatchRef> {
+    pub(super) fn choose_batches(
+        &mut self,
+        cx: &mut Context,
+        request: &ProposalRequest,
+    ) -> Vec<BatchRef> {
+        let slot = request.slot;
         let holds_restarts_back = self.holds_restarts_back();
         let acknowledged = self.acknowledged.entry(slot).or_default();
         let pool = self.pool.authenticate(cx.network);
         let firms = pool.waiting_by_firm(cx.state, slot).into_iter();
         let allowed = Vec::from_iter(firms.map(|mut waiting| {
             waiting.retain(|it| !(holds_restarts_back && carries_a_restart(&it.batch)));
-            acknowledged.allowed(cx, waiting)
+            acknowledged.allowed(cx, waiting, |held| {
+                held.arrived_ms > request.early_after_ms && self.punctuality.allows(cx, held)
+            })
         }));
+        let early = allowed
+            .iter()
+            .flatten()
+            .filter(|it| !acknowledged.has_quorum(cx, it));
+        self.punctuality
+            .on_listed(slot, early.map(|it| (*it).clone()).collect());
         share_out(cx.state, allowed, cx.rng.next_u64())
     }
 }

@@ -1,8 +1,8 @@
 //! Proposals and batches: how they reach every node, and whether the body behind a value is here, valid and synced.
 //!
 //! A *lane* is the series of signed batches that one validator cuts. Each batch travels to every node ahead of
-//! consensus, and waits in the pool. A proposal then lists by hash those that a quorum has acknowledged, so
-//! a quorum can vote for it at once. Whatever another node lacks, it fetches.
+//! consensus, and waits in the pool. A proposal then lists by hash those that have reached a quorum, or are about
+//! to, so a quorum can vote for it at once. Whatever another node lacks, it fetches.
 //!
 //! Consensus sees none of this. The two exchange only the values in [`crate::common::bodies`].
 
@@ -18,6 +18,7 @@ mod neighbours;
 mod outcomes;
 mod outlines;
 mod pool;
+mod punctuality;
 mod receiving;
 mod region;
 mod repairing;
@@ -41,6 +42,7 @@ use self::listing::Acknowledged;
 use self::neighbours::Neighbours;
 use self::outlines::Outlines;
 use self::pool::{Held, Pool};
+use self::punctuality::Punctuality;
 use self::region::Survey;
 use self::storing::Payer;
 use self::transit::Transit;
@@ -62,6 +64,8 @@ pub(crate) struct Availability {
     logged: Vec<Proposal>,
     outlines: Outlines,
     budget: Budget,
+    /// For the batches that each author says are late. It may make them up.
+    late_budgets: BTreeMap<PublicKey, Budget>,
     /// What consensus has yet to be told.
     events: Vec<BodyEvent>,
     /// Batches whose signatures have yet to be checked, with their forwarders, and when the first came.
@@ -74,6 +78,7 @@ pub(crate) struct Availability {
     acknowledging: Acknowledging,
     /// By slot.
     acknowledged: BTreeMap<u64, Acknowledged>,
+    punctuality: Punctuality,
     neighbours: Neighbours,
     forwarding: Forwarding,
     survey: Survey,
@@ -194,6 +199,7 @@ impl Availability {
     pub fn wants_ledgers(&self, cx: &mut Context, is_idle: bool, patience_ms: u64) -> bool {
         self.pool.unlisted(cx.state).any(|batch| {
             !is_idle
+                || (self.pool.held(&batch.hash())).is_some_and(|it| self.punctuality.allows(cx, it))
                 || (self.pool.arrived_ms(batch)).is_some_and(|ms| cx.is_due(ms + patience_ms))
                 || self
                     .acknowledged

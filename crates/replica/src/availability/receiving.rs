@@ -165,6 +165,7 @@ impl Availability {
         cx.charge(&lane, Cost::BATCH, Class::Lanes);
         cx.counters.batches_fetched += u64::from(was_fetched);
         self.budget.on_arrival(was_fetched);
+        (self.late_budgets.entry(lane)).and_modify(|it| it.on_arrival(false));
         self.neighbours.on_arrival(&batch, was_fetched);
         if route != Route::Indirect {
             self.transit.on_arrival(cx, from, &batch, arrived_ms);

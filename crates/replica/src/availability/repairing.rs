@@ -37,8 +37,10 @@ impl Availability {
         if !lacked.is_empty()
             && self.transit.extra_wait_ms(cx) == 0
             && self.budget.copies(lacked.len()) > 1
+            && let budget = self.late_budgets.entry(holder).or_default()
+            && budget.copies(lacked.len()) > 1
         {
-            self.budget.spend(lacked.len());
+            budget.spend(lacked.len());
             cx.send(holder, Message::WantBatches(lacked));
         }
     }

@@ -9,11 +9,13 @@ use trellis_quorum::{NodeId, NodeSet};
 /// How many leaders, of the slots that have yet to begin, are sent batches directly and told who holds them.
 pub(crate) const COMING_LEADERS: usize = 3;
 
-/// A leader that is about to choose batches for a slot.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// A leader that is about to choose batches for a slot, or has just done so.
+#[derive(Clone, Copy)]
 pub(crate) struct Turn {
     pub slot: u64,
     pub leader: NodeId,
+    /// When we got its nomination for the first round. A batch that comes much later has kept our vote waiting.
+    pub nominated_ms: Option<u64>,
 }
 
 /// Consensus cannot go on with `value` until its body is here. It says so again in every turn.
@@ -30,6 +32,8 @@ pub(crate) struct Want {
 pub(crate) struct ProposalRequest {
     pub slot: u64,
     pub close_time_ms: u64,
+    /// Only a batch that has arrived after this may be listed early. An older one would have been acknowledged by now.
+    pub early_after_ms: u64,
     pub advice: Advice,
     /// For the value to name, unless its ledger changes the trust map.
     pub earlier_outcome: Option<Hash>,

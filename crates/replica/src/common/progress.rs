@@ -26,11 +26,9 @@ pub(crate) struct Pace {
 
 /// What a lane times its batches by.
 pub(crate) struct Forecast {
-    /// When the proposals are due that a batch cut soon could still get into. There are none while the network rests, and
+    /// When a batch must leave for each coming leader to have checked it in time. There are none while the network rests, and
     /// while the window is full.
-    pub due_ms: Vec<u64>,
-    /// How long a batch takes to reach the voters and be checked, and their word to reach a leader.
-    pub acknowledging_ms: u64,
+    pub leave_ms: Vec<u64>,
     /// The usual time between two of them.
     pub interval_ms: u64,
     /// Whether leaders are waiting for a batch before they propose.

@@ -53,7 +53,10 @@ impl Consensus {
     /// Whether the first slot's leader was late with its nomination, or with its vote to commit. No lane can cause either.
     fn has_dawdled(&self, view: &View) -> bool {
         let (open, slack_ms) = (self.first(), self.congestion.step_ms(view) / 2);
-        if open.nominated_ms > Some(open.schedule.due_ms + slack_ms) {
+        let one_way_ms = view.peers.one_way_ms(&view.key_of(open.leader()));
+        // The way from a remote leader can take all of that slack.
+        let allowed_ms = slack_ms.max(one_way_ms + slack_ms / 2);
+        if open.nominated_ms > Some(open.schedule.due_ms + allowed_ms) {
             // Unless batches were waiting, it may have been resting.
             return open.schedule.had_batches;
         }
@@ -61,7 +64,7 @@ impl Consensus {
         let mut later_ms = self.slots.iter().skip(1).filter_map(|it| it.took_ms);
         let is_alone = view.window() == 1 || later_ms.any(|ms| !self.congestion.is_slow(view, ms));
         // The last vote to prepare may be this much longer on its way through the leader. Only voters hear those.
-        let round_trip_ms = 2 * view.peers.one_way_ms(&view.key_of(open.leader()));
+        let round_trip_ms = 2 * one_way_ms;
         is_alone
             && view.membership.is_voter()
             && open.leader_committed_ms > Some(open.prepared_ms + round_trip_ms + slack_ms)

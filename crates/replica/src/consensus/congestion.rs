@@ -179,9 +179,10 @@ impl Congestion {
         let newest = self.samples_ms.iter().take(LATENCY_SAMPLES / 2);
         let latency_ms = newest.copied().min().unwrap_or(self.latency_ms);
         let share_ms = latency_ms * view.config.tuning.slot_interval_percent / 100;
+        // A disk that has stalled for longer than a whole slot may do so at any sync, and fewer slots need fewer syncs.
+        let strain_ms = (self.load_ms(view)).max(view.stall_ms.saturating_sub(latency_ms));
         // Slots that a narrow window cannot hold would only bunch up behind it.
-        let aim_ms =
-            (share_ms.max(latency_ms / view.window())).max(self.load_ms(view).min(latency_ms));
+        let aim_ms = (share_ms.max(latency_ms / view.window())).max(strain_ms.min(latency_ms));
         aim_ms.clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS)
     }
 

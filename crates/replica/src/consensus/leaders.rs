@@ -180,15 +180,25 @@ impl Consensus {
             let turn = |slot| Turn {
                 slot,
                 leader: leaders(view, slot, self.not_to_lead(view, slot))[0],
+                nominated_ms: None,
             };
             self.expected_turns = (Some(view.tip()), unopened.map(turn).collect());
         }
-        let awaited = self.slots.iter().filter(|open| {
-            open.scp.accepted().is_none() && (open.scp.requested() > 1 || !open.has_valid_body())
-        });
+        let awaited = self
+            .slots
+            .iter()
+            .filter(|open| open.scp.accepted().is_none());
         let open = awaited.map(|open| {
             let (slot, leader) = (open.sequence, open.scp.leader_of(open.scp.requested()));
-            (Turn { slot, leader }, open.has_begun(view))
+            let nominated_ms = open.nominated_ms.filter(|_| open.scp.requested() == 1);
+            (
+                Turn {
+                    slot,
+                    leader,
+                    nominated_ms,
+                },
+                nominated_ms.is_some() || open.has_begun(view),
+            )
         });
         let (mut turns, mut before, interval_ms) = (Vec::new(), 0, self.interval_ms());
         for (turn, has_begun) in open.chain(self.expected_turns.1.iter().map(|it| (*it, false))) {

@@ -276,14 +276,21 @@ impl Consensus {
         }
     }
 
-    pub fn forecast(&self) -> Forecast {
+    pub fn forecast(&self, view: &View) -> Forecast {
         let awaited = self
             .slots
             .iter()
             .filter(|open| !open.schedule.is_resting && !open.has_valid_body());
+        // The leader takes a batch in one turn, and has the result of its checks in the next.
+        let checking_ms = (2 * self.interval_ms())
+            .checked_div(view.config.tuning.ticks_per_slot)
+            .unwrap_or(0);
+        let leave_ms = |open: &OpenSlot| {
+            let way_ms = view.peers.one_way_ms(&view.key_of(open.leader())) + checking_ms;
+            open.schedule.due_ms.saturating_sub(way_ms)
+        };
         Forecast {
-            due_ms: awaited.map(|open| open.schedule.due_ms).collect(),
-            acknowledging_ms: self.acknowledging_ms(),
+            leave_ms: awaited.map(leave_ms).collect(),
             interval_ms: self.interval_ms(),
             is_resting: self.is_resting(),
         }

@@ -148,6 +148,10 @@ impl Consensus {
                     true => view.chain.clock().cautious_ms(view.now),
                     false => view.chain.clock().now_ms(view.now),
                 },
+                early_after_ms: match self.congestion.are_links_full() {
+                    true => u64::MAX,
+                    false => (view.now.steady_ms).saturating_sub(self.congestion.latency_ms()),
+                },
                 // A voter that has come by a snapshot may lack that header, so later rounds do without.
                 earlier_outcome: (view.earlier_outcome(slot)).filter(|_| open.scp.round() == 1),
                 advice: Advice {

@@ -211,6 +211,7 @@ impl Shared {
         self.shares(now);
         self.outbox.carrying.expire(now.steady_ms);
         self.disk_state.write_ms = self.writes.latency_ms(now);
+        self.disk_state.stall_ms = self.writes.stall_ms(now);
     }
 
     /// Turns have lately begun this late.
@@ -324,5 +325,6 @@ fn view<'a>(
         peers,
         has_all_outputs: disk.has_all_outputs,
         write_ms: disk.write_ms,
+        stall_ms: disk.stall_ms,
     }
 }

@@ -28,6 +28,8 @@ pub(crate) struct View<'a> {
     pub has_all_outputs: bool,
     /// How long our writes take to become durable, and so how long a vote waits for the disk.
     pub write_ms: u64,
+    /// The longest that one has lately taken.
+    pub stall_ms: u64,
 }
 
 impl<'a> View<'a> {

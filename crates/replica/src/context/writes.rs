@@ -17,6 +17,8 @@ const SLOW_DISK_MS: u64 = 1_500;
 /// So do the clients that are already waiting, once a write has waited this long too. After a shorter stall they are
 /// answered sooner by staying.
 const HUNG_DISK_MS: u64 = 2_250;
+/// A stall is forgotten over this many times its length.
+const STALL_FADES_OVER: u64 = 32;
 /// No further ledger is applied while this many are not durable, which is four seconds at the usual pace...
 pub(crate) const MAX_LEDGERS: u64 = 64;
 /// ...or while this much of the log is only in memory.
@@ -46,6 +48,8 @@ pub(crate) struct Writes {
     last_sync_ms: u64,
     /// How long that write had waited.
     last_wait_ms: u64,
+    /// The longest that a write has lately waited, and when that ended.
+    stall: (u64, u64),
     until_durable: Gate<Effect>,
     until_published: Gate<Effect>,
     /// Those that depend on no write.
@@ -108,6 +112,9 @@ impl Writes {
             self.durable.0 += 1;
             self.progress_ms = now.steady_ms;
             self.last_wait_ms = now.steady_ms.saturating_sub(done.handed_ms);
+            if self.last_wait_ms >= self.stall_ms(now) {
+                self.stall = (self.last_wait_ms, now.steady_ms);
+            }
         }
         let mut held_from = u64::MAX;
         let in_the_log = (self.in_flight.iter()).take((logged.0 - self.durable.0) as usize);
@@ -138,6 +145,14 @@ impl Writes {
     /// What the next write should be expected to take.
     pub fn latency_ms(&self, now: Now) -> u64 {
         self.last_wait_ms.max(self.wait_ms(now))
+    }
+
+    /// The longest that a write has waited. It fades with time.
+    pub fn stall_ms(&self, now: Now) -> u64 {
+        let (waited_ms, at_ms) = self.stall;
+        waited_ms
+            .saturating_sub(now.steady_ms.saturating_sub(at_ms) / STALL_FADES_OVER)
+            .max(self.wait_ms(now))
     }
 
     /// From when on the disk counts as slow, unless a write becomes durable first.

@@ -13,6 +13,7 @@ pub(crate) struct DiskState {
     pub has_all_outputs: bool,
     /// See [`crate::context::View::write_ms`].
     pub write_ms: u64,
+    pub stall_ms: u64,
 }
 
 impl DiskState {
@@ -20,6 +21,7 @@ impl DiskState {
         DiskState {
             needs_sync: false,
             write_ms: 0,
+            stall_ms: 0,
             has_all_outputs: storage.has_all_outputs(),
         }
     }

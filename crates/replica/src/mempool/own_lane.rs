@@ -1,7 +1,7 @@
 //! Our own lane: when to cut a batch.
 //!
 //! Every batch costs every node a message and a signature check, so few are best. But a payment that just misses a
-//! proposal waits for the next. So a lane cuts just in time for the voters' acknowledgements to reach each leader.
+//! proposal waits for the next. So a lane cuts just in time for the batch to reach each leader.
 
 use std::collections::BTreeMap;
 
@@ -63,8 +63,8 @@ impl Lane {
     /// once the oldest has waited long enough.
     fn cut_ms(&self, view: &View, forecast: &Forecast) -> u64 {
         let tuning = view.config.tuning;
-        let way_ms = forecast.acknowledging_ms + tuning.cut_margin_ms;
-        let deadlines = forecast.due_ms.iter().map(|ms| ms.saturating_sub(way_ms));
+        let deadlines =
+            (forecast.leave_ms.iter()).map(|ms| ms.saturating_sub(tuning.cut_margin_ms));
         let next_ms = deadlines.filter(|at_ms| *at_ms >= self.oldest_ms).min();
         let longest_ms = match next_ms {
             _ if forecast.is_resting => GATHER_MS,

@@ -493,7 +493,8 @@ impl Replica {
     fn step_lane(&mut self) -> Result<(), Halt> {
         let cx = &mut self.shared.context();
         self.availability.step(cx)?;
-        let forecast = || self.consensus.forecast();
+        let view = **cx;
+        let forecast = || self.consensus.forecast(&view);
         let cuts = self.mempool.step(
             cx,
             self.liveness.is_stalled(),

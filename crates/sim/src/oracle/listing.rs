@@ -1,6 +1,7 @@
-//! An honest leader lists only batches that a quorum has acknowledged to it, for that slot.
+//! An honest leader lists only batches that a quorum has acknowledged to it, for that slot, but for a few of each firm that
+//! hold only payments.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Hash, PublicKey};
@@ -9,20 +10,29 @@ use trellis_replica::{Message, Outline};
 
 use super::{Verdict, ensure};
 
+/// The most that a proposal may list of one firm without a quorum's word.
+const EARLY_BYTES: usize = 128 << 10;
+
 type Name = [u8; 16];
 
 #[derive(Default)]
 pub struct Listings {
     /// Every batch that anyone has sent.
     batches: BTreeMap<Name, Hash>,
+    /// Those that hold payments and nothing else, oldest first, with their lanes and sizes.
+    of_payments: Vec<(Hash, PublicKey, usize)>,
     /// By machine and slot, who has told that machine that it holds each batch.
     told: BTreeMap<(usize, u64), BTreeMap<Name, Vec<PublicKey>>>,
 }
 
 impl Listings {
     pub fn on_sent(&mut self, message: &Message) {
-        for hash in message.batches().iter().map(|it| it.hash()) {
-            self.batches.insert(hash.0.as_chunks().0[0], hash);
+        for batch in message.batches() {
+            let hash = batch.hash();
+            let is_new = self.batches.insert(hash.0.as_chunks().0[0], hash).is_none();
+            if is_new && batch.payment_count() > 0 && batch.notices().is_empty() {
+                self.of_payments.push((hash, batch.lane(), batch.size()));
+            }
         }
     }
 
@@ -52,14 +62,23 @@ impl Listings {
             .is_empty()
         };
         let told = self.told.get(&(at, slot)).into_iter().flatten();
-        let backed = told.filter(|(name, voters)| {
-            self.batches.get(*name).is_some_and(|it| outline.lists(it)) && hold_a_quorum(voters)
-        });
-        let (backed, listed) = (backed.count(), outline.batches.len());
+        let backed = BTreeSet::from_iter(told.filter_map(|(name, voters)| {
+            (self.batches.get(name)).filter(|it| outline.lists(it) && hold_a_quorum(voters))
+        }));
+        let (mut allowed, listed) = (backed.len(), outline.batches.len());
+        let mut early_bytes = BTreeMap::new();
+        let early = self.of_payments.iter().rev();
+        let early = early.filter(|(hash, ..)| outline.lists(hash) && !backed.contains(hash));
+        for (_, lane, size) in early.take(listed.saturating_sub(allowed)) {
+            let firm = roster.id(lane).map(|it| roster.firm_index(it));
+            let bytes = early_bytes.entry(firm).or_insert(0);
+            *bytes += size;
+            allowed += usize::from(*bytes <= EARLY_BYTES);
+        }
         ensure!(
-            backed >= listed || hold_a_quorum(&[]),
+            allowed >= listed || hold_a_quorum(&[]),
             Listing,
-            "it lists {listed} batches in slot {slot}, and a quorum has acknowledged only {backed} of them"
+            "it lists {listed} batches in slot {slot}, and only {allowed} of them have a quorum or may be early"
         );
         Ok(())
     }

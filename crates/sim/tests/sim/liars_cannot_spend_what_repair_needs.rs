@@ -58,7 +58,6 @@ fn fetches(world: &mut World, holder: usize, number: u8) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "after the lies")] // Expected to fail: bug 166.
 fn a_liar_that_makes_up_late_batches_keeps_no_true_one_from_being_fetched() {
     let mut plan = plan();
     plan.payment_gap_ms = None;

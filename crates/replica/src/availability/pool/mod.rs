@@ -251,6 +251,10 @@ impl Pool {
         }
     }
 
+    pub fn held(&self, hash: &Hash) -> Option<&Held> {
+        self.held.get(hash)
+    }
+
     pub fn held_mut(&mut self, hash: &Hash) -> Option<&mut Held> {
         self.held.get_mut(hash)
     }
