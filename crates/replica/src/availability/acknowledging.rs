@@ -124,7 +124,7 @@ impl Availability {
                 batches: names.filter(|name| told.insert(*name)).take(room).collect(),
                 signature: None,
             };
-            if is_first || !word.batches.is_empty() {
+            if is_first && turn.nominated_ms.is_none() || !word.batches.is_empty() {
                 let mut to = NodeSet::EMPTY.with(turn.leader) - cx.membership.only_me();
                 if !cx.carriers().is_empty()
                     && !to.is_subset(&(cx.recently_heard() - cx.carried_to()))

@@ -34,6 +34,8 @@ pub(crate) struct ProposalRequest {
     pub close_time_ms: u64,
     /// Only a batch that has arrived after this may be listed early. An older one would have been acknowledged by now.
     pub early_after_ms: u64,
+    /// Until then, a proposal that would be empty waits for the checks that are under way.
+    pub latest_ms: u64,
     pub advice: Advice,
     /// For the value to name, unless its ledger changes the trust map.
     pub earlier_outcome: Option<Hash>,

@@ -211,6 +211,7 @@ impl Consensus {
         let late_batches = was_due.and_then(|_| it.late_batches.take());
         (it.last_ms, it.has_replied) = (now_ms, false);
         it.asked = partners.keys().map(|node| cx.key_of(*node)).collect();
+        it.partners.on_asked(partners.clone());
         for (partner, unheard) in partners {
             let mut summary = match chosen.contains(partner) && late[0] {
                 true => self.summary(cx, seals, unheard, authors - unheard, late),

@@ -40,6 +40,8 @@ pub(super) const MIN_INTERVAL_MS: u64 = 30;
 pub(super) const MAX_INTERVAL_MS: u64 = 4_000;
 /// What a voter is taken to need to check a batch and acknowledge it.
 pub(super) const ACKNOWLEDGING_MS: u64 = 30;
+/// A leader with nothing else to list waits this long for the checks of new batches.
+pub(super) const LAST_CHECKS_MS: u64 = 15;
 /// A proposal that has reached us is taken to have been made no longer ago than this, whatever its close time says.
 pub(super) const MAX_PROPOSAL_AGE_MS: u64 = 1_000;
 /// The lateness of ticks is averaged over about this many...

@@ -20,6 +20,8 @@ pub(super) struct Partners {
     routes: BTreeMap<PublicKey, Route>,
     /// Those who have brought news since the last exchange.
     bringers: BTreeSet<PublicKey>,
+    /// Whose words each partner of the last exchange was asked to carry.
+    carrying: BTreeMap<NodeId, NodeSet>,
     /// Those who have had their turn in this rotation.
     asked: NodeSet,
     /// Those who have said, since the last exchange, that they hear a node which we may not.
@@ -31,6 +33,10 @@ impl Partners {
         let (at_ms, at_tip) = (view.now.steady_ms, view.tip());
         self.bringers.insert(by);
         self.routes.insert(author, Route { by, at_ms, at_tip });
+    }
+
+    pub fn on_asked(&mut self, carrying: BTreeMap<NodeId, NodeSet>) {
+        self.carrying = carrying;
     }
 
     pub fn on_offer(&mut self, partner: NodeId) {
@@ -69,6 +75,12 @@ impl Partners {
                 .filter(|it| view.peers.linked().contains(*it))
             {
                 kept.entry(node).or_default();
+            }
+        }
+        // Copies of what we hear anyway are never news.
+        for (partner, authors) in std::mem::take(&mut self.carrying) {
+            if !authors.is_subset(&unheard) && view.peers.linked().contains(partner) {
+                kept.entry(partner).or_default();
             }
         }
         kept

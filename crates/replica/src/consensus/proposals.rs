@@ -4,6 +4,7 @@ use trellis_ledger::{Advice, Hash, Value};
 use trellis_scp::QUICK_ROUNDS;
 
 use super::Consensus;
+use super::limits::LAST_CHECKS_MS;
 use super::open_slot::OpenSlot;
 use super::pacing::proposed_ms;
 use crate::chain::LAST_WINDOWS;
@@ -152,6 +153,7 @@ impl Consensus {
                     true => u64::MAX,
                     false => (view.now.steady_ms).saturating_sub(self.congestion.latency_ms()),
                 },
+                latest_ms: open.schedule.due_ms + LAST_CHECKS_MS,
                 // A voter that has come by a snapshot may lack that header, so later rounds do without.
                 earlier_outcome: (view.earlier_outcome(slot)).filter(|_| open.scp.round() == 1),
                 advice: Advice {

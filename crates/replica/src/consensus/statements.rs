@@ -240,11 +240,24 @@ impl Consensus {
         self.find(slot)?.scp.deadline(&self.timing(view, slot))
     }
 
+    /// If earlier slots are late although their leaders did their part, the network has slowed, and what `slot` waits for will be
+    /// as late. It counts twice, so that the deadline recedes for as long as that lasts.
+    fn common_delay_ms(&self, view: &View, slot: u64) -> u64 {
+        let mut earlier = self.slots.iter().take(self.index(slot));
+        let oldest = earlier.find(|it| {
+            it.nominated_ms.is_some() && it.scp.requested() == 1 && it.scp.externalized().is_none()
+        });
+        let usual_ms = oldest.map_or(u64::MAX, |it| {
+            it.schedule.due_ms + self.congestion.latency_ms()
+        });
+        (2 * view.now.steady_ms.saturating_sub(usual_ms)).min(OVERTIME_MS)
+    }
+
     pub(super) fn timing(&self, view: &View, slot: u64) -> Timing {
         let open = self.slot(slot);
         let (schedule, step_ms) = (
             &open.schedule,
-            self.congestion.step_ms(view) * self.exchange.hops(),
+            self.congestion.step_ms(view) * self.exchange.hops() + self.common_delay_ms(view, slot),
         );
         let start_ms =
             Some(schedule.due_ms).filter(|_| !schedule.is_resting && !schedule.is_held_back(view));

@@ -215,6 +215,10 @@ impl Pool {
             .map(|held| &held.batch)
     }
 
+    pub fn has_unchecked(&self) -> bool {
+        self.held.values().any(|held| held.checked.is_none())
+    }
+
     pub fn bytes_of(&self, lane: &PublicKey) -> u64 {
         self.lane_bytes.get(lane).copied().unwrap_or(0)
     }
