@@ -9,6 +9,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -23,6 +24,8 @@ const MAX_UNADMITTED_REQUESTS: usize = 64;
 const MAX_TURN_BYTES: usize = 16 << 10;
 /// Where reading is limited, the most of those that may be compressed headers.
 const SHORT_TURN_BYTES: usize = 2 << 10;
+/// A longer gap between two turns is a pause of the machine, and counts as this much.
+const LONGEST_TURN: Duration = Duration::from_millis(250);
 
 /// The request is dropped without a reply.
 #[derive(Debug, thiserror::Error)]
@@ -33,6 +36,9 @@ pub struct Connection {
     sender: Mutex<Sender>,
     in_use: AtomicBool,
     bytes_this_turn: AtomicUsize,
+    /// While each turn leaves bytes unread: when the last did, and for how long they have.
+    behind: Mutex<Option<(Instant, Duration)>>,
+    is_ended: AtomicBool,
     unadmitted_requests: Arc<Semaphore>,
 }
 
@@ -56,6 +62,8 @@ impl Connection {
             sender: Mutex::new(Sender::Stranger(strangers)),
             in_use: false.into(),
             bytes_this_turn: 0.into(),
+            behind: Mutex::default(),
+            is_ended: false.into(),
             unadmitted_requests: Arc::new(Semaphore::new(MAX_UNADMITTED_REQUESTS)),
         }
     }
@@ -89,6 +97,30 @@ impl Connection {
     /// Whether it has been marked since the last call.
     pub(crate) fn take_in_use(&self) -> bool {
         self.in_use.swap(false, Ordering::Relaxed)
+    }
+
+    /// For how long it has had more to read than the server had time for. Waiting for its [`ReadLimit`] does not count.
+    pub fn behind(&self) -> Duration {
+        self.behind.lock().map_or(Duration::ZERO, |it| it.1)
+    }
+
+    fn note_unread_bytes(&self) {
+        let (mut behind, now) = (self.behind.lock(), Instant::now());
+        let (last, so_far) = behind.unwrap_or((now, Duration::ZERO));
+        *behind = Some((now, so_far + (now - last).min(LONGEST_TURN)));
+    }
+
+    /// Whatever makes the server wait shows that it has caught up.
+    fn note_wait<T>(&self, poll: Poll<T>) -> Poll<T> {
+        if poll.is_pending() {
+            *self.behind.lock() = None;
+        }
+        poll
+    }
+
+    /// Nothing more is read, and requests under way get no reply.
+    pub fn end(&self) {
+        self.is_ended.store(true, Ordering::Relaxed);
     }
 
     /// To be called each time that the connection's task is polled.
@@ -145,6 +177,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        if self.connection.is_ended.load(Ordering::Relaxed) {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
         let sender = self.connection.sender.lock().clone();
         let cheap = self.frames.cheap_bytes_ahead().min(MAX_TURN_BYTES as u64) as usize;
         let (limit, turn_bytes) = match &sender {
@@ -158,17 +193,20 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
         };
         let this_turn = self.connection.bytes_this_turn.load(Ordering::Relaxed);
         if this_turn >= turn_bytes {
+            self.connection.note_unread_bytes();
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
         if let Some(limit) = limit {
-            ready!(self.poll_limit(context, limit, turn_bytes));
+            let allowed = self.poll_limit(context, limit, turn_bytes);
+            ready!(self.connection.note_wait(allowed));
         }
         self.reservation = None;
 
         let room = buffer.remaining().min(turn_bytes - this_turn);
         let mut part = ReadBuf::new(buffer.initialize_unfilled_to(room));
-        ready!(Pin::new(&mut self.stream).poll_read(context, &mut part))?;
+        let read = Pin::new(&mut self.stream).poll_read(context, &mut part);
+        ready!(self.connection.note_wait(read))?;
         if self.frames.finds_trailers_in(part.filled()) {
             return Poll::Ready(Err(io::Error::other("the API takes no trailers")));
         }

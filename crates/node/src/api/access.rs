@@ -20,6 +20,7 @@ use super::browsers::BrowserPolicy;
 use super::budget::Share;
 use super::clients::{Client, Clients};
 use super::failure::Failure;
+use super::head_of_line::HeadOfLine;
 use super::retry_classifier::RetryClassifier;
 use crate::Metrics;
 use crate::api_config::ApiConfig;
@@ -80,9 +81,18 @@ impl AccessControl {
 
     pub async fn serve(self, server: Server, router: Router) -> Infallible {
         let access = Arc::new(self);
-        let attend = |connection| {
+        let attend = |connection: Arc<Connection>| {
             let (access, router, retries) = (access.clone(), router.clone(), Arc::default());
-            move |request| {
+            let line = Mutex::new(HeadOfLine::default());
+            move |request: Request<Incoming>| {
+                let body_bytes = request
+                    .body()
+                    .size_hint()
+                    .lower()
+                    .max(u64::from(request.method() == Method::POST));
+                if line.lock().is_blocked(connection.behind(), body_bytes) {
+                    connection.end();
+                }
                 let decision = access.decide(&request, &connection, &retries);
                 let reply = decision.map(|it| access.carry_out(it, request, router.clone()));
                 async move { Ok(reply?.await) }

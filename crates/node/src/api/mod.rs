@@ -26,6 +26,7 @@ mod console;
 mod context;
 mod failure;
 mod from_replica;
+mod head_of_line;
 mod indexes;
 mod media;
 mod min_ledger;
