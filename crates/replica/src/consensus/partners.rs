@@ -88,23 +88,29 @@ impl Partners {
 
     /// The next two of the `candidates`, of different firms. The first has made an offer if any has, and otherwise is one
     /// whom we `need`, since those are sent the votes that we lack. The second may be anyone, so every path gets its turn.
+    ///
+    /// The first may always be of one firm. So when the others have all had their turn, one of its colleagues is asked as well.
     pub fn rotate(&mut self, cx: &mut Context, candidates: NodeSet, needed: NodeSet) -> NodeSet {
-        let (mut left, mut chosen) = (candidates, NodeSet::EMPTY);
-        let offers = std::mem::take(&mut self.offers);
-        for circles in [&[offers, needed, candidates][..], &[candidates]] {
-            let Some(circle) = circles.iter().find(|it| it.meets(&left)) else {
-                break;
-            };
-            let circle = *circle & left;
-            if circle.is_subset(&self.asked) {
-                self.asked = self.asked - circle;
-            }
-            if let Some(node) = cx.rng.pick(&Vec::from_iter((circle - self.asked).iter())) {
-                self.asked.insert(node);
-                chosen.insert(node);
-                left = left - cx.roster().nodes_of(cx.roster().firm_index(node));
-            }
+        let circles = [std::mem::take(&mut self.offers), needed].map(|it| it & candidates);
+        let circle = circles.into_iter().find(|it| !it.is_empty());
+        let Some(first) = self.next_of(cx, circle.unwrap_or(candidates)) else {
+            return NodeSet::EMPTY;
+        };
+        let others = candidates - cx.roster().nodes_of(cx.roster().firm_index(first));
+        let colleague = match others.is_subset(&self.asked) {
+            true => (cx.rng).pick(&Vec::from_iter((candidates - others).without(first).iter())),
+            false => None,
+        };
+        let chosen = [Some(first), self.next_of(cx, others), colleague];
+        chosen.into_iter().flatten().collect()
+    }
+
+    fn next_of(&mut self, cx: &mut Context, circle: NodeSet) -> Option<NodeId> {
+        if circle.is_subset(&self.asked) {
+            self.asked = self.asked - circle;
         }
-        chosen
+        let node = cx.rng.pick(&Vec::from_iter((circle - self.asked).iter()))?;
+        self.asked.insert(node);
+        Some(node)
     }
 }

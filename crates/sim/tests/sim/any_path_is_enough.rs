@@ -50,7 +50,6 @@ fn slots_close_over_drawn_paths(graph: Graph) {
 }
 
 #[test]
-#[should_panic(expected = "still owes an answer")] // Expected to fail: bug 176.
 fn slots_close_in_time_over_drawn_paths_among_seven_regions() {
     slots_close_over_drawn_paths(small());
 }
