@@ -121,19 +121,46 @@ impl World {
             work.serial_us += moving.serial_us + write.parcels.len() as u64 * cost::MESSAGE_US;
             work.parallel_us += moving.parallel_us;
         }
-        let inbox = self.running(at).inbox.iter();
-        let payments = inbox
-            .filter(|it| matches!(it.arrival, Arrival::Payment(_)))
-            .count() as u64;
-        if payments > 0 {
-            work.parallel_us += cost::REQUEST_US + cost::checks_us(payments);
-        }
+        work.parallel_us += self.api_us(at);
         let now_us = self.now_us();
         let processor = self.processor(at);
         if processor.turn_until_us() < now_us {
             processor.block(now_us, processor.waking_us());
         }
         processor.run(now_us, work)
+    }
+
+    /// What the API's thread spends on the payments that have arrived. An overloaded node checks only those that it has room for.
+    fn api_us(&self, at: usize) -> u64 {
+        let machine = &self.machines[at];
+        let process = machine
+            .process
+            .as_ref()
+            .expect("only a running machine takes a turn");
+        let now = machine.clock(self.now_ms, process.steady_offset_ms);
+        let mut screen = process
+            .replica
+            .is_overloaded()
+            .then(|| process.replica.screen(now));
+        let (mut checked, mut refused) = (0, 0);
+        for entry in process.inbox.iter() {
+            let Arrival::Payment(payment) = &entry.arrival else {
+                continue;
+            };
+            let refusal = screen.as_mut().and_then(|screen| {
+                let id = payment.view().id(&self.chain.network);
+                screen(payment.view(), &id, self.clients.which_try(&id))
+            });
+            *if refusal.is_some() {
+                &mut refused
+            } else {
+                &mut checked
+            } += 1;
+        }
+        match checked + refused {
+            0 => 0,
+            _ => cost::REQUEST_US + cost::checks_us(checked) + refused * cost::REFUSAL_US,
+        }
     }
 
     /// What it costs to write this to a socket, or to read it from one. The replica's thread moves only the votes.
