@@ -19,8 +19,7 @@
 //! | `consensus` | the open slots, their leaders and pace, the vote journal |
 //! | `seals` | validators' signatures on ledger headers |
 //! | `availability` | proposals and every lane's batches: spreading, fetching and validating them |
-//! | `mempool` | our own lane, the payments that we have taken on |
-//! | `admission` | admission control: whether to take a payment on |
+//! | `mempool` | our own lane, the payments that we have taken on, the room for more |
 //! | `liveness` | the partition detector |
 //! | `recovery` | the start-up handshake, catching up by replay or from a snapshot, repairing the store |
 //! | `governance` | trust edits on their way to a ledger, and our checks of them |
@@ -34,7 +33,6 @@
 mod replica;
 
 // The components.
-mod admission;
 mod availability;
 mod chain;
 mod clock_monitor;
@@ -61,7 +59,6 @@ mod basics;
 #[cfg(test)]
 mod test_node;
 
-pub use admission::Try;
 pub use basics::now::Now;
 pub use chain::{OutputState, is_read_at_start};
 pub use durable::gate::{Gate, WriteNumber};
@@ -84,6 +81,7 @@ pub use jobs::map_history::MapHistory;
 pub use jobs::recall::{Recall, Recalled};
 pub use jobs::safety_check::{CheckTier, SafetyCheck, SafetyResult};
 pub use jobs::serving_history::serve;
+pub use mempool::Try;
 pub use replica::Replica;
 pub use scheduling::{
     CheckQueue, Class, Intake, ReadingRate, Scheduler, Shares, Source, Urgency, WHOLE_SHARE,
@@ -96,8 +94,7 @@ pub use wire::evidence::Evidence;
 pub use wire::header_run::HeaderRun;
 pub use wire::history::{HistoryReply, HistoryRequest, LedgerBody};
 pub use wire::message::{
-    Channel, Installed, Message, OverloadReport, Ping, Region, SnapshotOffer, Undecodable,
-    WIRE_VERSION,
+    Channel, Installed, Message, Ping, Region, SnapshotOffer, Undecodable, WIRE_VERSION,
 };
 pub use wire::outline::{Outline, ShortIds};
 pub use wire::pledge::Pledge;

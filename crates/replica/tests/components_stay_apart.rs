@@ -4,8 +4,7 @@ use std::fs;
 use std::path::Path;
 
 /// Each is a folder of `src`, with the struct that holds its state. The chain is apart, since all may read it.
-const COMPONENTS: [(&str, &str); 9] = [
-    ("admission", "Admission"),
+const COMPONENTS: [(&str, &str); 8] = [
     ("availability", "Availability"),
     ("clock_monitor", "ClockMonitor"),
     ("consensus", "Consensus"),
@@ -75,8 +74,9 @@ fn paths_where(test: impl Fn(&Source) -> bool) -> Vec<String> {
 }
 
 #[test]
-fn the_router_is_five_files_and_no_other_knows_the_replica() {
+fn the_router_is_six_files_and_no_other_knows_the_replica() {
     let router = [
+        "replica/admission.rs",
         "replica/answering.rs",
         "replica/dispatch.rs",
         "replica/mod.rs",

@@ -122,9 +122,10 @@ impl Dispatcher<'_> {
             None => self.spender.order(mix)?,
         };
         let rival = self.rival(mix, &order)?;
-        if let Some(coin) = order
-            .change()
-            .filter(|coin| rival.is_none() && !Coin::is_dust(coin.amount))
+        if mix.traffic.chain_pending > 0.0
+            && let Some(coin) = order
+                .change()
+                .filter(|coin| rival.is_none() && !Coin::is_dust(coin.amount))
         {
             self.books.unanswered.insert(
                 serial,

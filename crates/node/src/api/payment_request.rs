@@ -23,6 +23,8 @@ use crate::handle::View;
 /// stays pending. Otherwise it would time out, take this node for dead, and stop sending payments here, so that this
 /// node's share of the next ledgers would go unused.
 const OVERLOAD_CUTOFF: Duration = Duration::from_millis(4_400);
+/// From then on, a request looks this often whether the node has become overloaded.
+const CUTOFF_GAP: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Progress {
@@ -177,6 +179,9 @@ impl PaymentRequest {
         match received {
             Err(_) if self.cutoff.take().is_some() => {
                 let is_overloaded = self.api.handle.view().borrow().overloaded;
+                // An overload that is found later may still put these payments in the backlog.
+                let next = Some(Instant::now() + CUTOFF_GAP);
+                self.cutoff = next.filter(|_| !is_overloaded && next < self.deadline);
                 let is_unseen = |payment: &Tracked| payment.progress == Progress::NoStatus;
                 if is_overloaded && self.payments.iter().any(is_unseen) {
                     self.known_at = 0;

@@ -223,11 +223,6 @@ impl Availability {
         })
     }
 
-    /// The bytes that were checked of each lane since the last call, and those that still wait to be.
-    pub fn take_check_load(&mut self) -> (BTreeMap<PublicKey, u64>, u64) {
-        (self.pool.take_checked_bytes(), self.pool.unchecked_bytes())
-    }
-
     /// Passes on the batches that we were given to forward in this turn, and keeps peers told of our region.
     pub fn step(&mut self, cx: &mut Context) -> Result<(), Halt> {
         self.forwarding.flush(cx);

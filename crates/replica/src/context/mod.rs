@@ -137,6 +137,11 @@ impl Context<'_> {
         (self.outbox.disk_shares).charge(&self.view, share, node, bytes);
     }
 
+    /// How many times as long as on an idle machine work takes here.
+    pub fn slowdown(&self) -> u64 {
+        self.outbox.shares.slowdown()
+    }
+
     /// Whether we are short of processor time, and so cannot blame our links for what is late.
     pub fn is_busy(&self) -> bool {
         self.outbox.is_busy

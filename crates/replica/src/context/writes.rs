@@ -208,7 +208,7 @@ fn may_outrun_the_disk(me: &PublicKey, effect: &Effect) -> bool {
         WantProposal(_) | WantBatches(_) | WantOutlined(_) | WantAcknowledged(_) => true,
         WantSeals(_) | WantSeal(_) | HistoryRequest(_) => true,
         // Hints and measurements.
-        Due(_) | Have(_) | Acknowledgement(_) | Carrying { .. } | Overload(_) => true,
+        Due(_) | Have(_) | Acknowledgement(_) | Carrying { .. } => true,
         Ping(_) | Pong { .. } | RoundTrips(_) | Region(_) | CanRun(_) => true,
         _ => false,
     }

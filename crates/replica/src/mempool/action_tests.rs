@@ -71,8 +71,12 @@ impl WithAccount {
 
     fn take_on(&mut self, payment: &Payment) {
         let checked = self.node.checked(payment);
-        self.mempool
-            .insert(&self.node.view(), checked, payment.clone());
+        self.mempool.take_on(
+            &self.node.view(),
+            checked,
+            payment.clone(),
+            super::Origin::Client,
+        );
     }
 
     fn answer_at_once(&mut self, payment: &Payment) -> Option<Answer> {

@@ -10,7 +10,7 @@ use super::Mempool;
 use super::limits::{
     BYTES_PER_PACKER, HANDOFF_GROUP_SIGNATURES, NEAREST_PACKERS, PACKER_BACKOFF_WINDOWS,
 };
-use super::pending::Location;
+use super::pending::{Entry, Location};
 use crate::common::progress::Pace;
 use crate::context::{Class, Context, Cost, Share, View};
 use crate::{Answer, Message, TryLater};
@@ -23,6 +23,8 @@ pub(super) struct Packers {
     repeated_up_to_ms: u64,
     /// Validators that lost what we handed them, and are a last resort: each with the tip until which at least, and the time.
     backoff: BTreeMap<PublicKey, (u64, u64)>,
+    /// By packer: when we handed off the payment that last came back in a batch, and when it came.
+    returns: BTreeMap<PublicKey, (u64, u64)>,
 }
 
 /// The validators that keep up.
@@ -31,6 +33,23 @@ fn candidates(view: &View) -> impl Iterator<Item = PublicKey> {
 }
 
 impl Packers {
+    pub fn on_return(&mut self, view: &View, entry: &Entry) {
+        if let Location::HandedTo(packer) = entry.location {
+            (self.returns).insert(packer, (entry.moved_ms, view.now.steady_ms));
+        }
+    }
+
+    /// Since when a payment that we handed off has been next to come back. A packer that is still sending earlier ones has
+    /// lost nothing, and copies would only add to its queue.
+    pub fn awaited_ms(&self, entry: &Entry) -> u64 {
+        let last = match entry.location {
+            Location::HandedTo(packer) => self.returns.get(&packer),
+            _ => None,
+        };
+        let of_earlier = last.filter(|(handed_ms, _)| *handed_ms <= entry.moved_ms);
+        of_earlier.map_or(0, |it| it.1).max(entry.moved_ms)
+    }
+
     /// A failure counts for as long as a payment that may have met it is pending, or a few packers could pass that one
     /// round for good. The `oldest_ms` of those is when we took it on. Another firm's validators all answer for one.
     pub fn back_off(&mut self, view: &View, failed: BTreeSet<PublicKey>, oldest_ms: Option<u64>) {
@@ -85,7 +104,7 @@ impl Mempool {
         let Some(packer) = self.packer(cx).filter(|_| !is_stalled) else {
             return self.do_without_packer(cx);
         };
-        for group in self.take_queued(self.room(cx), u64::MAX) {
+        for group in self.take_queued(self.room(cx)) {
             for (checked, payment) in &group {
                 self.packers.handed_bytes = self
                     .packers
@@ -112,7 +131,8 @@ impl Mempool {
         for (_, entry) in self.pending.iter() {
             if let Location::HandedTo(packer) = entry.location
                 && !entry.has_arrived
-                && (since_ms.saturating_sub(pace.interval_ms)..due_ms).contains(&entry.moved_ms)
+                && (since_ms.saturating_sub(pace.interval_ms)..due_ms)
+                    .contains(&self.packers.awaited_ms(entry))
             {
                 bytes += entry.payment.bytes().len();
                 late.entry(packer).or_default().push(entry.payment.clone());
@@ -127,7 +147,7 @@ impl Mempool {
     /// Sets aside the queued payments that we promised to keep, and turns the rest away.
     fn do_without_packer(&mut self, cx: &mut Context) {
         let mut given_up = Vec::new();
-        for (checked, _) in self.take_queued(u64::MAX, u64::MAX).into_iter().flatten() {
+        for (checked, _) in self.take_queued(u64::MAX).into_iter().flatten() {
             let id = checked.id();
             if self.pending.is_kept(&id) {
                 self.pending.move_to(cx, &id, Location::Aside);

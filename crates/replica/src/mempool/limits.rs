@@ -17,14 +17,10 @@ pub(super) const LARGE_CUTS_PER_SLOT: u64 = 6;
 
 // The window.
 
-/// How long a payment may take to arrive, beyond waiting for a slot. It is more than the delay that admission control
-/// holds when processors are full, so that there the window does not upset its shares.
+/// How long a payment may take to arrive, beyond waiting for a slot.
 pub(super) const QUEUE_MS: u64 = 1_000;
 /// Where voters are far away, it may take the round trip and this long: for their checks to gather, and their word to find a packet.
 pub(super) const CHECKING_MS: u64 = 600;
-/// A node that is short of processor time allows this much more. Its peers probably are too, and then acknowledge a batch
-/// only after the queue of checks that admission control keeps standing.
-pub(super) const BUSY_CHECKS_MS: u64 = 700;
 /// A round trip that has grown by more than this is taken to stand in a queue. With no bound, full links stayed full.
 pub(super) const MOST_LAG_MS: u64 = 1_000;
 /// A voter that has acknowledged none of our batches for this long is not waited for.
@@ -33,9 +29,6 @@ pub(super) const ACKNOWLEDGING_MS: u64 = 2_000;
 pub(super) const REVIEW_MS: u64 = 200;
 /// A lane may always have this much more in flight, which is about four payments.
 pub(super) const MIN_WINDOW_BYTES: u64 = 1_000;
-/// Payments that the window makes room for widen it by this many times their bytes. With less, pacing would hold a handoff
-/// for longer than its sender waits.
-pub(super) const WIDENING_GAIN: u64 = 2;
 /// A lane is paced until no payment has been late for this long...
 pub(super) const PACED_MS: u64 = 3_000;
 /// ...at this many windows in the time that a payment may take. With 1.4 the backlog of a shortage drained too slowly.
@@ -43,11 +36,38 @@ pub(super) const PACING_GAIN: u64 = 2;
 /// It then cuts no more than this much time's worth at once.
 pub(super) const PACING_BURST_MS: u64 = 100;
 
-/// The signatures that a firm's lanes together may give their peers to check, before those have shown that they keep up.
-/// No one lane may give over half.
-pub(super) const FIRST_SIGNATURES: u64 = 6_000;
-/// While that makes payments late, a lane takes on no more than this many times what it may send at once.
-pub(super) const QUEUED_ALLOWANCES: u64 = 4;
+/// While no payment is late, a lane on an idle machine may have this much more in flight, which is about 4,500 payments.
+pub(super) const BURST_BYTES: u64 = 1 << 20;
+/// Among busy machines, the windows of all lanes together stay at least this wide.
+pub(super) const BUSY_WINDOWS_BYTES: u64 = 512 << 10;
+/// A late queue of this many times what may wait in an overload goes into the backlog.
+pub(super) const SWAMPING_FACTOR: u64 = 2;
+
+// The backlog.
+
+/// A payment that is confirmed within this long...
+pub(super) const PROMPT_MS: u64 = 900;
+/// ...lets this share of its bytes out of the backlog.
+pub(super) const PROMPT_CREDIT_PERCENT: u64 = 200;
+/// A new payment that took longer lets out this share, so that a backlog does not expire on a network that is never prompt...
+pub(super) const CREDIT_PERCENT: u64 = 66;
+/// ...or this share, if the lane has lately been late.
+pub(super) const LEAST_CREDIT_PERCENT: u64 = 12;
+/// It fills no more than this share of the window, so that new payments still arrive in time.
+pub(super) const BACKLOG_WINDOW_PERCENT: u64 = 50;
+/// While less than this is under way, it needs neither credit nor room.
+pub(super) const TRICKLE_BYTES: u64 = 8 << 10;
+
+// Refusals.
+
+/// An overload lasts until no queue has stood for this long.
+pub(super) const OVERLOADED_MS: u64 = 2_000;
+/// The most that is pending, as a share of our firm's ceiling in a ledger. Peers hold two ledgers' worth.
+pub(super) const FIRM_PENDING_PERCENT: u64 = 190;
+/// Where ledgers are full, it is this share of what one takes from our firm.
+pub(super) const SHARE_PENDING_PERCENT: u64 = 130;
+/// Retries may fill this share of either, and leave the rest to new payments.
+pub(super) const RETRIES_PERCENT: u64 = 80;
 
 // Pending payments.
 

@@ -6,12 +6,13 @@
 #[cfg(test)]
 mod action_tests;
 mod arrivals;
+mod backlog;
 mod handoff;
 mod limits;
 mod own_lane;
 mod pending;
+mod room;
 mod settling;
-mod slow_start;
 #[cfg(test)]
 mod tests;
 mod trace;
@@ -20,16 +21,19 @@ mod window;
 use trellis_ledger::{Batch, Checked, Hash, Payment, PaymentView, PublicKey};
 
 use self::arrivals::Flights;
+use self::backlog::Backlog;
 use self::handoff::Packers;
 use self::limits::{LOST_MS, MAX_PENDING_ACTIONS};
 use self::own_lane::Lane;
 use self::pending::{Location, Pending};
-use self::slow_start::SlowStart;
+use self::room::Room;
 use self::window::Window;
 use crate::context::{Context, View};
 use crate::{Answer, Halt, TryLater};
 
 pub(crate) use own_lane::Cut;
+pub(crate) use pending::Origin;
+pub use room::Try;
 
 #[derive(Default)]
 pub(crate) struct Mempool {
@@ -37,10 +41,11 @@ pub(crate) struct Mempool {
     lane: Lane,
     flights: Flights,
     window: Window,
-    slow_start: SlowStart,
-    /// The most bytes that should be pending, while a burst that is kept back makes payments late.
-    most_behind_burst: Option<u64>,
+    backlog: Backlog,
+    room: Room,
     packers: Packers,
+    /// When we last took on a payment that was no retry, or had no room for one.
+    last_new_ms: u64,
     /// Since when no pending payment has had an answer.
     last_settled_ms: u64,
 }
@@ -100,36 +105,22 @@ impl Mempool {
     }
 
     /// Takes a payment on. An [`crate::Effect::Answers`] will follow.
-    pub fn insert(&mut self, view: &View, checked: Checked, payment: Payment) {
+    pub fn take_on(&mut self, view: &View, checked: Checked, payment: Payment, origin: Origin) {
         if self.pending.len() == 0 {
             self.last_settled_ms = view.now.steady_ms;
         }
-        self.window.on_payment(view.now);
-        self.lane
-            .push(view.now, view.now.steady_ms, checked.id(), &payment);
-        self.pending.insert(view.now.steady_ms, checked, payment);
-    }
-
-    /// We have taken on `bytes` that our window knows nothing of. It goes by what has lately arrived from our lane, which
-    /// may be a hundredth of them. On a busy node payments are late although no link is full, and it would hold these for seconds.
-    pub fn make_room(&mut self, cx: &Context, bytes: u64) {
-        if cx.is_busy() {
-            self.window.widen(bytes);
+        self.pending
+            .insert(view.now.steady_ms, checked, payment, origin);
+        if origin == Origin::Backlog {
+            return self.put_in_backlog(view, checked.id());
         }
+        self.last_new_ms = view.now.steady_ms;
+        self.window.on_payment(view.now);
+        self.queue_again(view, checked.id());
     }
 
     pub fn pending_count(&self) -> usize {
         self.pending.len()
-    }
-
-    pub fn pending_bytes(&self) -> u64 {
-        self.pending.bytes()
-    }
-
-    /// The most bytes that should be pending, if payments have been coming faster than the network can carry them.
-    pub fn most_pending(&self) -> Option<u64> {
-        let most = self.window.most_waiting();
-        (most.map(|it| it + self.pending.arrived_bytes())).or(self.most_behind_burst)
     }
 
     /// Whether we have a use for more ledgers, to show that a payment was lost, or to end an account's entry that has lapsed.
@@ -149,7 +140,7 @@ impl Mempool {
     fn queue_again(&mut self, view: &View, id: Hash) {
         self.pending.move_to(view, &id, Location::Queue);
         if let Some(entry) = self.pending.get(&id) {
-            self.lane.push(view.now, entry.taken_ms, id, &entry.payment);
+            self.lane.push(view.now, entry.since_ms, id, &entry.payment);
         }
     }
 }

@@ -11,11 +11,10 @@ use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment};
 use super::Mempool;
 use super::limits::{
     BLIND_CUT_MS, GATHER_MS, LARGE_CUTS_PER_SLOT, PACED_CUTS_PER_SECOND, PACING_BURST_MS,
-    QUEUED_ALLOWANCES, SMALL_BATCH_BYTES,
+    SMALL_BATCH_BYTES,
 };
 use super::pending::Location;
-use super::slow_start::first_allowance;
-use super::window::Backlog;
+use super::window::Census;
 use crate::common::progress::{Forecast, Pace};
 use crate::context::{Context, View};
 use crate::{Message, Now};
@@ -40,8 +39,6 @@ pub(super) struct Lane {
     last_number: u64,
     /// While the lane is paced, when its last batches will have been paid for.
     paid_until_ms: u64,
-    /// Slow start has kept payments back before any was late, and the queue has not been empty since.
-    holds_burst: bool,
 }
 
 impl Lane {
@@ -53,6 +50,14 @@ impl Lane {
         self.queue.insert((taken_ms, self.pushed), (id, size));
         self.pushed += 1;
         self.bytes += size;
+    }
+
+    pub fn take_out(&mut self, is_wanted: impl Fn(&Hash) -> bool) -> Vec<Hash> {
+        let taken = self.queue.extract_if(.., |_, (id, _)| is_wanted(id));
+        Vec::from_iter(taken.map(|(_, (id, size))| {
+            self.bytes -= size;
+            id
+        }))
     }
 
     pub fn numbered_up_to(&mut self, number: u64) {
@@ -87,12 +92,14 @@ impl Mempool {
         forecast: impl FnOnce() -> Forecast,
     ) -> Vec<Cut> {
         if self.window.is_review_due(cx.now) {
-            let mut backlog = Backlog::default();
-            self.pending.iter().for_each(|(_, it)| backlog.count(it));
+            let mut census = Census::default();
+            self.pending.iter().for_each(|(_, it)| census.count(it));
             self.window
-                .review(cx.now, backlog, self.patience_ms(cx, pace));
+                .review(cx.now, census, self.patience_ms(cx, pace));
         }
-        self.step_slow_start(cx);
+        self.window
+            .fit_to_machine(cx.slowdown(), cx.is_busy(), cx.roster().validators().len());
+        self.step_overload(cx);
         if self.is_cut_due(cx, forecast) {
             if self.has_lane(cx) {
                 return self.cut(cx);
@@ -102,35 +109,14 @@ impl Mempool {
         Vec::new()
     }
 
-    /// A burst makes payments late by itself, with no sign of thin links. So the window does not close on it. But the lane takes
-    /// on no more than it can soon send.
-    fn step_slow_start(&mut self, view: &View) {
-        self.slow_start.step(view, self.window.patience_ms());
-        let is_late = self.window.is_late(view.now);
-        self.lane.holds_burst = !self.lane.queue.is_empty()
-            && (self.lane.holds_burst || !is_late && self.room_for_signatures(view) == 0);
-        let signature_bytes = (self.lane.holds_burst).then(|| self.pending.bytes_per_signature());
-        let floor = signature_bytes.unwrap_or(0) * first_allowance(view) / 2;
-        self.window.set_floor(floor);
-        let most = |bytes| QUEUED_ALLOWANCES * self.slow_start.allowance(view) * bytes;
-        self.most_behind_burst = signature_bytes.filter(|_| is_late).map(most);
-    }
-
     /// The bytes that the window has room for.
     pub(super) fn room(&self, view: &View) -> u64 {
         (self.window.most_in_flight(view.now)).saturating_sub(self.pending.in_flight_bytes())
     }
 
-    fn room_for_signatures(&self, view: &View) -> u64 {
-        (self.slow_start).room(view, self.pending.in_flight_signatures())
-    }
-
     fn is_cut_due(&self, cx: &mut Context, forecast: impl FnOnce() -> Forecast) -> bool {
         let lane = &self.lane;
         if lane.queue.is_empty() || self.room(cx) == 0 {
-            return false;
-        }
-        if self.has_lane(cx) && self.room_for_signatures(cx) == 0 {
             return false;
         }
         let is_full = lane.bytes >= cx.config.tuning.cut_bytes;
@@ -155,15 +141,11 @@ impl Mempool {
         (cx.disk_shares()).may_send_ms(cx, least.min(self.lane.bytes as u64))
     }
 
-    /// Takes `room` bytes from the queue, or that many `signatures`, and the rest of a payment, in groups that each fit a batch. It leaves out any
+    /// Takes `room` bytes from the queue, and the rest of a payment, in groups that each fit a batch. It leaves out any
     /// that were answered meanwhile.
-    pub(super) fn take_queued(
-        &mut self,
-        mut room: u64,
-        mut signatures: u64,
-    ) -> Vec<Vec<(Checked, Payment)>> {
+    pub(super) fn take_queued(&mut self, mut room: u64) -> Vec<Vec<(Checked, Payment)>> {
         let (mut groups, mut bytes) = (Vec::<Vec<_>>::new(), usize::MAX);
-        while room.min(signatures) > 0
+        while room > 0
             && let Some((_, (id, size))) = self.lane.queue.pop_first()
         {
             self.lane.bytes -= size;
@@ -171,7 +153,6 @@ impl Mempool {
                 continue;
             };
             room = room.saturating_sub(size as u64);
-            signatures = signatures.saturating_sub(entry.signatures());
             bytes = bytes.saturating_add(size);
             if bytes > MAX_BATCH_BYTES {
                 groups.push(Vec::new());
@@ -194,8 +175,7 @@ impl Mempool {
         let burst = rate.map_or(u64::MAX, |rate| rate * PACING_BURST_MS / 1_000 + 1);
         let queued = self.lane.bytes;
         let room = self.room(cx).min(cx.disk_shares().own_room(cx).max(1));
-        let signatures = self.room_for_signatures(cx);
-        let groups = self.take_queued(room.min(burst), signatures).into_iter();
+        let groups = self.take_queued(room.min(burst)).into_iter();
         if let Some(rate) = rate {
             let takes_ms = (queued - self.lane.bytes) as u64 * 1_000 / rate;
             self.lane.paid_until_ms = now_ms + takes_ms.min(PACING_BURST_MS);

@@ -14,11 +14,21 @@ use crate::{Answer, TryLater};
 pub(super) enum Location {
     /// Waiting for our next batch or handoff.
     Queue,
+    /// Waiting for room in that queue.
+    Backlog,
     /// In our batch of this number.
     Batch(u64),
     HandedTo(PublicKey),
     /// At a node that has no lane, and nobody to hand it to for now.
     Aside,
+}
+
+/// Where a payment comes into the lane's queue from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Client,
+    Handoff,
+    Backlog,
 }
 
 /// What has spent an input of a pending payment.
@@ -45,21 +55,16 @@ pub(super) struct Entry {
     /// When we took it on, and when it first left in a batch or a handoff.
     pub taken_ms: u64,
     pub first_left_ms: Option<u64>,
+    /// From when on its time to arrive counts: since we took it on, or since it left the backlog.
+    pub since_ms: u64,
+    pub origin: Origin,
     /// We were cut off and sent its clients elsewhere, but told them that it is still pending here.
     is_kept: bool,
 }
 
 impl Entry {
-    /// An account's action counts as the signatures that would cost as much.
-    pub fn signatures(&self) -> u64 {
-        self.payment.view().weight()
-    }
-
-    fn in_flight_signatures(&self) -> u64 {
-        match self.location {
-            Location::Batch(_) => self.signatures(),
-            _ => 0,
-        }
+    fn backlog_bytes(&self) -> u64 {
+        u64::from(self.location == Location::Backlog) * self.payment.bytes().len() as u64
     }
 
     fn in_flight_bytes(&self) -> u64 {
@@ -85,13 +90,11 @@ pub(super) struct Pending {
     /// Those that are actions, by their accounts. They need no inputs, so this stands in for those.
     actions: HashMap<PublicKey, Vec<Hash>>,
     bytes: u64,
-    signatures: u64,
+    backlog_bytes: u64,
     /// Of those that have arrived.
     arrived_bytes: u64,
     /// Of those that are in our batches or handed off, and have not.
     in_flight_bytes: u64,
-    /// Of all that are in our batches.
-    in_flight_signatures: u64,
     /// The payments that we lately rejected or found expired, and their order from the oldest.
     refusals: BTreeMap<Hash, Answer>,
     refusal_order: VecDeque<Hash>,
@@ -106,20 +109,17 @@ impl Pending {
         self.bytes
     }
 
-    pub fn bytes_per_signature(&self) -> u64 {
-        self.bytes / self.signatures.max(1)
+    pub fn backlog_bytes(&self) -> u64 {
+        self.backlog_bytes
     }
 
-    pub fn arrived_bytes(&self) -> u64 {
-        self.arrived_bytes
+    /// Of those that are queued or on their way.
+    pub fn waiting_bytes(&self) -> u64 {
+        self.bytes - self.backlog_bytes - self.arrived_bytes
     }
 
     pub fn in_flight_bytes(&self) -> u64 {
         self.in_flight_bytes
-    }
-
-    pub fn in_flight_signatures(&self) -> u64 {
-        self.in_flight_signatures
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Hash, &Entry)> {
@@ -128,6 +128,10 @@ impl Pending {
 
     pub fn get(&self, id: &Hash) -> Option<&Entry> {
         self.entries.get(id)
+    }
+
+    pub fn bytes_in_backlog(&self, id: &Hash) -> Option<u64> {
+        self.get(id).map(Entry::backlog_bytes).filter(|it| *it > 0)
     }
 
     pub fn contains(&self, id: &Hash) -> bool {
@@ -153,7 +157,7 @@ impl Pending {
         self.actions.get(account).map_or(0, Vec::len)
     }
 
-    pub fn insert(&mut self, now_ms: u64, checked: Checked, payment: Payment) {
+    pub fn insert(&mut self, now_ms: u64, checked: Checked, payment: Payment, origin: Origin) {
         let id = checked.id();
         if let Some(account) = payment.view().account() {
             self.actions.entry(account).or_default().push(id);
@@ -170,10 +174,11 @@ impl Pending {
             moved_at: 0,
             moved_ms: 0,
             taken_ms: now_ms,
+            since_ms: now_ms,
+            origin,
             first_left_ms: None,
             is_kept: false,
         };
-        self.signatures += entry.signatures();
         self.entries.insert(id, entry);
     }
 
@@ -239,11 +244,14 @@ impl Pending {
     pub fn move_to(&mut self, view: &View, id: &Hash, location: Location) {
         if let Some(entry) = self.entries.get_mut(id) {
             self.in_flight_bytes -= entry.in_flight_bytes();
-            self.in_flight_signatures -= entry.in_flight_signatures();
+            self.backlog_bytes -= entry.backlog_bytes();
             self.arrived_bytes -= entry.arrived_bytes();
+            if entry.location == Location::Backlog {
+                (entry.origin, entry.since_ms) = (Origin::Backlog, view.now.steady_ms);
+            }
             (entry.location, entry.has_arrived) = (location, false);
             self.in_flight_bytes += entry.in_flight_bytes();
-            self.in_flight_signatures += entry.in_flight_signatures();
+            self.backlog_bytes += entry.backlog_bytes();
             entry.moved_at = view.tip();
             entry.moved_ms = view.now.steady_ms;
             if let Location::Batch(_) | Location::HandedTo(_) = location {
@@ -279,10 +287,9 @@ impl Pending {
                 }
             }
             self.bytes -= entry.payment.bytes().len() as u64;
-            self.signatures -= entry.signatures();
             self.arrived_bytes -= entry.arrived_bytes();
             self.in_flight_bytes -= entry.in_flight_bytes();
-            self.in_flight_signatures -= entry.in_flight_signatures();
+            self.backlog_bytes -= entry.backlog_bytes();
         }
         if matches!(answer, Answer::Rejected(_) | Answer::Expired)
             && self.refusals.insert(*id, answer).is_none()

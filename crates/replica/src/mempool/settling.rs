@@ -8,7 +8,7 @@ use super::Mempool;
 use super::limits::{LOST_CROWDED_WINDOWS, LOST_MS, LOST_WINDOWS};
 use super::pending::{Location, Spender};
 use super::trace::trace_slowest;
-use super::window::Backlog;
+use super::window::Census;
 use crate::common::progress::Pace;
 use crate::context::{Context, View};
 use crate::{Answer, Effect, Halt, TryLater};
@@ -39,10 +39,13 @@ impl Mempool {
     ) -> Result<bool, Halt> {
         let is_crowded = is_crowded(cx, ledger);
         self.pending.note_spends(ledger);
-        let (mut settlement, doubtful, backlog) = self.review_pending(cx, is_crowded);
+        let (mut settlement, doubtful, census) = self.review_pending(cx, is_crowded);
         self.window
-            .review(cx.now, backlog, self.patience_ms(cx, pace));
-        self.slow_start.on_ledger(cx, backlog.confirmed_signatures);
+            .review(cx.now, census, self.patience_ms(cx, pace));
+        let confirmed = (settlement.answers.iter()).filter_map(|it| self.pending.get(&it.0));
+        let credit = confirmed.map(|it| self.credit_for(cx, it, pace)).sum();
+        self.backlog.grant(credit);
+        self.room.on_ledger(cx, ledger, pace);
         let (chain, now, mut failed_packers) = (cx.chain, cx.now, BTreeSet::new());
         for Doubtful {
             mut checked,
@@ -63,7 +66,7 @@ impl Mempool {
             self.queue_again(cx, id);
         }
         self.packers
-            .back_off(cx, failed_packers, backlog.oldest_pending_ms);
+            .back_off(cx, failed_packers, census.oldest_pending_ms);
         self.give_answers(cx, settlement.answers);
         self.flights.on_ledger(cx, &self.pending);
         self.repeat_handoffs(cx, pace);
@@ -71,14 +74,10 @@ impl Mempool {
     }
 
     /// Finds the payments that the tip confirmed, and those that must be judged again.
-    fn review_pending(
-        &self,
-        view: &View,
-        is_crowded: bool,
-    ) -> (Settlement, Vec<Doubtful>, Backlog) {
+    fn review_pending(&self, view: &View, is_crowded: bool) -> (Settlement, Vec<Doubtful>, Census) {
         let is_stale = view.state.stale_numbers(&view.key);
         let (mut answers, mut doubtful, mut batch_lost) = (Vec::new(), Vec::new(), false);
-        let mut backlog = Backlog::default();
+        let mut census = Census::default();
         for (id, entry) in self.pending.iter() {
             let waited = view.tip().saturating_sub(entry.moved_at);
             let patience = match entry.location {
@@ -88,13 +87,15 @@ impl Mempool {
             let is_lost = waited >= patience && view.now.steady_ms >= entry.moved_ms + LOST_MS;
             let needs_judging = match entry.location {
                 // Only payments that arrive open the window, so expired ones at the head of the queue would hold up the rest.
-                Location::Queue => {
+                Location::Queue | Location::Backlog => {
                     entry.payment.view().expiry_ms() <= view.state.tip().close_time_ms
                 }
                 Location::Batch(number) => is_stale(number) || is_lost,
                 // A congested packer drops what it is handed, and slow ledgers would take long to show that.
                 Location::HandedTo(_) if !entry.has_arrived => {
-                    is_lost || view.now.steady_ms >= entry.moved_ms + self.window.patience_ms()
+                    is_lost
+                        || view.now.steady_ms
+                            >= self.packers.awaited_ms(entry) + self.window.patience_ms()
                 }
                 Location::HandedTo(_) => is_lost,
                 // A ledger shows that we are no longer cut off.
@@ -102,7 +103,7 @@ impl Mempool {
             };
             batch_lost |=
                 is_lost && matches!(entry.location, Location::Batch(number) if !is_stale(number));
-            backlog.count(entry);
+            census.count(entry);
             match entry.spent_by {
                 Some(Spender::Itself { first_output }) => {
                     let ledger = view.tip();
@@ -130,7 +131,7 @@ impl Mempool {
                 wants_relays,
             },
             doubtful,
-            backlog,
+            census,
         )
     }
 

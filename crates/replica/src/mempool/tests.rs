@@ -3,6 +3,7 @@ use std::collections::BTreeSet;
 use trellis_ledger::{Amendment, Batch, Hash, JunkRules, PublicKey, Rejection, Signature};
 
 use super::Mempool;
+use super::Origin::{Backlog, Client};
 use super::limits::{LOST_MS, LOST_WINDOWS, PACING_BURST_MS};
 use crate::common::progress::Pace;
 use crate::context::Share;
@@ -32,7 +33,7 @@ impl WithPending {
         let mut mempool = Mempool::default();
         let payment = node.payment(0, "bob");
         let id = node.id(&payment);
-        mempool.insert(&node.view(), node.checked(&payment), payment);
+        mempool.take_on(&node.view(), node.checked(&payment), payment, Client);
         WithPending { node, mempool, id }
     }
 
@@ -71,7 +72,7 @@ fn a_payment_holds_its_input_against_rivals_until_a_ledger_confirms_it() {
     };
     assert_eq!(it.close(vec![batch]), [(it.id, confirmed)]);
     assert_eq!(it.mempool.conflict(&rival), None);
-    assert_eq!(it.mempool.pending_bytes(), 0);
+    assert_eq!(it.mempool.pending.bytes(), 0);
 }
 
 #[test]
@@ -90,8 +91,12 @@ fn a_payment_is_confirmed_by_a_copy_with_another_signature() {
     let copy = it.node.payment(0, "bob");
     let ours = copy.with_signature(&key("alice"), Signature([1; 64]));
     it.mempool = Mempool::default();
-    it.mempool
-        .insert(&it.node.view(), it.node.checked(&copy), ours.unwrap());
+    it.mempool.take_on(
+        &it.node.view(),
+        it.node.checked(&copy),
+        ours.unwrap(),
+        Client,
+    );
     let batch = it.node.batch(PEERS[0], Vec::new(), &[&copy]);
     let confirmed = Answer::Confirmed {
         ledger: 1,
@@ -125,7 +130,7 @@ fn a_payment_that_was_lost_is_packed_again_before_newer_ones_that_queued_meanwhi
     let newer = it.node.payment(1, "carol");
     let newer_id = it.node.id(&newer);
     it.mempool
-        .insert(&it.node.view(), it.node.checked(&newer), newer);
+        .take_on(&it.node.view(), it.node.checked(&newer), newer, Client);
     for _ in 0..LOST_WINDOWS * WINDOW {
         it.close(Vec::new());
     }
@@ -255,7 +260,7 @@ fn a_lane_that_was_late_spreads_its_window_over_time() {
     it.close(Vec::new());
     for input in 1..4 {
         let payment = it.node.payment(input, "bob");
-        (it.mempool).insert(&it.node.view(), it.node.checked(&payment), payment);
+        (it.mempool).take_on(&it.node.view(), it.node.checked(&payment), payment, Client);
     }
     it.node.wait(3_000);
     it.close(Vec::new());
@@ -270,11 +275,11 @@ fn a_lane_that_was_late_spreads_its_window_over_time() {
 fn has_room_after_the_word_of(voters: usize) -> bool {
     let mut it = WithPending::new();
     let wide = it.node.split(1, 100);
-    (it.mempool).insert(&it.node.view(), it.node.checked(&wide), wide);
+    (it.mempool).take_on(&it.node.view(), it.node.checked(&wide), wide, Client);
     let have = [short_hash(&it.cut().unwrap().hash())];
     it.close(Vec::new());
     let payment = it.node.payment(2, "bob");
-    (it.mempool).insert(&it.node.view(), it.node.checked(&payment), payment);
+    (it.mempool).take_on(&it.node.view(), it.node.checked(&payment), payment, Client);
     it.node.wait(2_000);
     for peer in &PEERS[..voters] {
         it.mempool.on_have(&mut it.node.cx(), &key(peer), &have);
@@ -290,33 +295,34 @@ fn a_batch_leaves_the_window_once_a_quorum_holds_it_and_no_sooner() {
     );
 }
 
-/// How many of three wide payments that another firm hands to a quiet lane leave within a second, while a slot is slow.
-fn handed_payments_cut(is_busy: bool) -> usize {
+/// A wide new payment is under way, and a retry of output 2 has come after it.
+fn with_a_retry() -> (WithPending, Batch) {
     let mut it = WithPending::new();
-    it.node.set_busy(is_busy);
-    it.cut().unwrap();
-    it.close(Vec::new());
-    it.node.wait(3_000);
-    for input in 1..4 {
-        let payment = it.node.split(input, 100);
-        (it.mempool).make_room(&it.node.cx(), payment.bytes().len() as u64);
-        (it.mempool).insert(&it.node.view(), it.node.checked(&payment), payment);
-    }
-    it.close(Vec::new());
-    let cut_next = |_| {
-        it.node.wait(PACING_BURST_MS);
-        it.cut().map_or(0, |batch| batch.payment_count())
-    };
-    (0..1_000 / PACING_BURST_MS).map(cut_next).sum()
+    let (wide, retry) = (it.node.split(1, 200), it.node.payment(2, "bob"));
+    (it.mempool).take_on(&it.node.view(), it.node.checked(&wide), wide, Client);
+    (it.mempool).take_on(&it.node.view(), it.node.checked(&retry), retry, Backlog);
+    it.mempool.step_backlog(&it.node.view());
+    let batch = it.cut().unwrap();
+    assert_eq!(batch.payment_count(), 2);
+    (it, batch)
 }
 
 #[test]
-fn a_busy_packer_does_not_hold_another_firms_payments_to_the_window_of_its_own_few() {
-    assert_eq!(handed_payments_cut(true), 3);
+fn a_retry_waits_for_the_room_that_confirmed_payments_make() {
+    let (mut it, batch) = with_a_retry();
+    it.close(vec![batch]);
+    it.mempool.step_backlog(&it.node.view());
+    assert_eq!(it.cut().unwrap().payment_count(), 1);
 }
 
-/// Its payments are then late because some link is full.
 #[test]
-fn a_packer_with_time_to_spare_does() {
-    assert_eq!(handed_payments_cut(false), 1);
+fn a_retry_leaves_the_backlog_long_before_it_expires() {
+    let (mut it, _) = with_a_retry();
+    let (view, retry) = (it.node.view(), it.node.payment(2, "bob"));
+    let life_ms = retry.view().expiry_ms() - view.chain.clock().now_ms(view.now);
+    it.node.wait(life_ms / 2);
+    let newer = it.node.payment(3, "bob");
+    (it.mempool).take_on(&it.node.view(), it.node.checked(&newer), newer, Client);
+    it.mempool.step_backlog(&it.node.view());
+    assert_eq!(it.cut().unwrap().payment_count(), 2);
 }

@@ -1,10 +1,10 @@
 //! Flow control for our lane. It works as TCP's does, and the voters' word that a batch has [arrived](super::arrivals) is
 //! the acknowledgement.
 //!
-//! Where links are too thin for the payments, batches fill them, leaders list batches that voters lack, and no round
-//! ends in time. So once payments are late to arrive, the lane keeps no more in flight than has lately arrived in
-//! the time that a payment should need. The rest waits here, where it costs the network nothing. If payments arrive
-//! in a third of that time, the window triples in each round trip, and soon none is late.
+//! Where links or processors cannot keep up with the payments, batches queue at every node, and no round ends in time. So the
+//! lane keeps no more in flight than has lately arrived in the time that a payment should need, and a burst on top while
+//! none is late. The rest waits here, where it costs the network nothing. If payments arrive in a third of that time, the
+//! window triples in each round trip.
 //!
 //! What has arrived takes no room in the window, however long it waits for a ledger. So slower slots make larger ledgers.
 //!
@@ -16,17 +16,18 @@
 
 use std::collections::VecDeque;
 
-use super::limits::{MIN_WINDOW_BYTES, PACED_MS, PACING_GAIN, QUEUE_MS, REVIEW_MS, WIDENING_GAIN};
-use super::pending::{Entry, Spender};
+use super::limits::{
+    BURST_BYTES, BUSY_WINDOWS_BYTES, MIN_WINDOW_BYTES, PACED_MS, PACING_GAIN, QUEUE_MS, REVIEW_MS,
+    SWAMPING_FACTOR,
+};
+use super::pending::{Entry, Location, Spender};
 use crate::Now;
 
 /// What is pending, and what a ledger has just confirmed.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Backlog {
+pub(super) struct Census {
     /// Of those that the ledger confirmed before we knew that they had arrived.
-    pub confirmed_bytes: u64,
-    /// Of all that it confirmed.
-    pub confirmed_signatures: u64,
+    arrived_bytes: u64,
     /// When we took on the oldest of the others.
     pub oldest_pending_ms: Option<u64>,
     /// Of those that have yet to arrive, and when we took on the oldest.
@@ -34,18 +35,18 @@ pub(super) struct Backlog {
     pub oldest_ms: Option<u64>,
 }
 
-impl Backlog {
+impl Census {
     pub fn count(&mut self, entry: &Entry) {
-        let bytes = u64::from(!entry.has_arrived) * entry.payment.bytes().len() as u64;
+        let bytes = entry.payment.bytes().len() as u64;
         if matches!(entry.spent_by, Some(Spender::Itself { .. })) {
-            self.confirmed_bytes += bytes;
-            self.confirmed_signatures += entry.signatures();
+            self.arrived_bytes += u64::from(!entry.has_arrived) * bytes;
             return;
         }
-        let with_it = |ms: Option<u64>| Some(ms.unwrap_or(u64::MAX).min(entry.taken_ms));
-        self.oldest_pending_ms = with_it(self.oldest_pending_ms);
-        if !entry.has_arrived {
-            (self.bytes, self.oldest_ms) = (self.bytes + bytes, with_it(self.oldest_ms));
+        let earlier = |a: Option<u64>, b| Some(a.unwrap_or(u64::MAX).min(b));
+        self.oldest_pending_ms = earlier(self.oldest_pending_ms, entry.taken_ms);
+        if !entry.has_arrived && entry.location != Location::Backlog {
+            self.bytes += bytes;
+            self.oldest_ms = earlier(self.oldest_ms, entry.since_ms);
         }
     }
 }
@@ -54,9 +55,11 @@ impl Backlog {
 pub(super) struct Window {
     /// When each of the last reviews was, and what had arrived since the one before. Of the first, only the time counts.
     reviews: VecDeque<(u64, u64)>,
-    /// What has arrived since the last, and what the window has been widened by.
+    /// What has arrived since the last.
     arrived_bytes: u64,
     bytes: u64,
+    /// How many times as long as on an idle machine work takes here.
+    slowdown: u64,
     floor_bytes: u64,
     /// A payment that has not arrived after this long is late. It is unknown until the first ledger.
     patience_ms: Option<u64>,
@@ -73,12 +76,6 @@ impl Window {
         self.oldest_ms.get_or_insert(now.steady_ms);
     }
 
-    /// Makes room for `bytes` more. That lasts as long as if they had just arrived.
-    pub fn widen(&mut self, bytes: u64) {
-        self.bytes += WIDENING_GAIN * bytes;
-        self.arrived_bytes += WIDENING_GAIN * bytes;
-    }
-
     pub fn on_arrival(&mut self, bytes: u64) {
         self.arrived_bytes += bytes;
     }
@@ -89,13 +86,13 @@ impl Window {
         self.arrived_bytes > 0 && self.reviews.back().is_some_and(is_old)
     }
 
-    pub fn review(&mut self, now: Now, backlog: Backlog, patience_ms: u64) {
+    pub fn review(&mut self, now: Now, census: Census, patience_ms: u64) {
         let now_ms = now.steady_ms;
         self.patience_ms = Some(patience_ms);
         if self.is_late(now) {
             self.paced_until_ms = now_ms + PACED_MS;
         }
-        let arrived_bytes = backlog.confirmed_bytes + std::mem::take(&mut self.arrived_bytes);
+        let arrived_bytes = census.arrived_bytes + std::mem::take(&mut self.arrived_bytes);
         self.reviews.push_back((now_ms, arrived_bytes));
         while (self.reviews.get(1)).is_some_and(|(at_ms, _)| at_ms + patience_ms <= now_ms) {
             self.reviews.pop_front();
@@ -103,12 +100,12 @@ impl Window {
         let arrived: u64 = self.reviews.iter().skip(1).map(|(_, bytes)| bytes).sum();
         let over_ms = patience_ms.max(now_ms - self.reviews[0].0);
         self.bytes = MIN_WINDOW_BYTES + (arrived * patience_ms / over_ms).max(self.floor_bytes);
-        self.oldest_ms = backlog.oldest_ms;
+        self.oldest_ms = census.oldest_ms;
 
         // This is CoDel's way to tell a queue that stands from a burst that is draining.
         self.least = self.is_late(now).then_some(match self.least {
-            Some((bytes, since_ms)) if bytes <= backlog.bytes => (bytes, since_ms),
-            _ => (backlog.bytes, now_ms),
+            Some((bytes, since_ms)) if bytes <= census.bytes => (bytes, since_ms),
+            _ => (census.bytes, now_ms),
         });
         let is_congested = |(_, since_ms)| self.is_congested || now_ms >= since_ms + QUEUE_MS;
         self.is_congested = self.least.is_some_and(is_congested);
@@ -119,9 +116,29 @@ impl Window {
         self.patience_ms.unwrap_or(QUEUE_MS)
     }
 
-    /// The window stays at least this wide, until it is set anew.
-    pub fn set_floor(&mut self, bytes: u64) {
-        self.floor_bytes = bytes;
+    /// If we are short of processor time, so probably are the voters. They would be slow to check a burst. But they also keep a
+    /// modest lane waiting for other firms' checks, which it cannot mend by sending less.
+    pub fn fit_to_machine(&mut self, slowdown: u64, is_busy: bool, lanes: usize) {
+        self.slowdown = slowdown;
+        self.floor_bytes = u64::from(is_busy) * BUSY_WINDOWS_BYTES / lanes.max(1) as u64;
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.is_congested
+    }
+
+    /// Whether payments are late behind a burst that would take several more windows, though it may be shrinking.
+    pub fn is_swamped(&self, now: Now, waiting_bytes: u64) -> bool {
+        self.is_late(now) && waiting_bytes > SWAMPING_FACTOR * self.most_waiting()
+    }
+
+    /// The window while no payment is late.
+    fn widest(&self) -> u64 {
+        self.bytes + BURST_BYTES / self.slowdown.max(1)
     }
 
     pub fn is_late(&self, now: Now) -> bool {
@@ -129,26 +146,33 @@ impl Window {
         times.is_some_and(|(oldest_ms, patience_ms)| now.steady_ms > oldest_ms + patience_ms)
     }
 
-    /// The most that may be in batches which have not arrived. While no payment is late there is no limit, so a
-    /// sudden rise is not held up.
+    /// The most that may be in batches which have not arrived.
     pub fn most_in_flight(&self, now: Now) -> u64 {
         if self.is_late(now) {
             self.bytes
         } else {
-            u64::MAX
+            self.widest()
         }
+    }
+
+    pub fn is_paced(&self, now: Now) -> bool {
+        self.is_late(now) || now.steady_ms < self.paced_until_ms
     }
 
     /// The bytes a second at which batches may leave, if payments have lately been late.
     pub fn pacing_rate(&self, now: Now) -> Option<u64> {
-        let is_paced = self.is_late(now) || now.steady_ms < self.paced_until_ms;
-        let patience_ms = self.patience_ms.filter(|_| is_paced)?;
+        let patience_ms = self.patience_ms.filter(|_| self.is_paced(now))?;
         Some((PACING_GAIN * self.bytes * 1_000).div_ceil(patience_ms))
     }
 
-    /// The most that should have yet to arrive, if the lane is congested: the window, and half as much to follow it.
-    pub fn most_waiting(&self) -> Option<u64> {
-        self.is_congested.then_some(self.bytes + self.bytes / 2)
+    /// The most that should have yet to arrive, if a queue stands: the window, and half as much to follow it.
+    pub fn most_waiting(&self) -> u64 {
+        let bytes = if self.is_congested {
+            self.bytes
+        } else {
+            self.widest()
+        };
+        bytes + bytes / 2
     }
 }
 
@@ -166,13 +190,13 @@ mod tests {
     }
 
     fn close(window: &mut Window, now_ms: u64, bytes: u64, waited_ms: u64) {
-        let backlog = Backlog {
-            confirmed_bytes: 1_000,
+        let census = Census {
+            arrived_bytes: 1_000,
             bytes,
             oldest_ms: Some(now_ms - waited_ms),
-            ..Backlog::default()
+            ..Census::default()
         };
-        window.review(at(now_ms), backlog, PATIENCE_MS);
+        window.review(at(now_ms), census, PATIENCE_MS);
     }
 
     /// Ledgers have taken 10,000 bytes a second, up to the fifth second.
@@ -187,12 +211,12 @@ mod tests {
     #[test]
     fn a_stall_holds_the_lane_to_what_ledgers_were_taking_and_refuses_nothing() {
         let mut window = calm();
-        assert_eq!(window.most_in_flight(at(5_900)), u64::MAX);
         let usual = 10 * PATIENCE_MS + MIN_WINDOW_BYTES;
+        assert_eq!(window.most_in_flight(at(5_900)), usual + BURST_BYTES);
         assert_eq!(window.most_in_flight(at(9_000)), usual);
         for step in 0..30 {
             close(&mut window, 9_000 + 100 * step, 45_000 - 500 * step, 4_000);
-            assert_eq!(window.most_waiting(), None);
+            assert!(!window.is_congested());
         }
     }
 
@@ -203,8 +227,8 @@ mod tests {
             close(&mut window, 5_000 + 100 * step, 40_000 + step, 2_000);
         }
         close(&mut window, 6_200, 30_000, 2_000);
-        assert!(window.most_waiting().is_some_and(|most| most < 30_000));
+        assert!(window.is_congested() && window.most_waiting() < 30_000);
         close(&mut window, 6_300, 10_000, 1_000);
-        assert_eq!(window.most_waiting(), None);
+        assert!(!window.is_congested());
     }
 }

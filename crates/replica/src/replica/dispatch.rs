@@ -4,7 +4,7 @@ use trellis_ledger::{Header, PublicKey, Seal};
 use trellis_quorum::MAX_NODES;
 
 use super::Replica;
-use crate::admission::Submitter;
+use super::admission::Submitter;
 use crate::context::{Class, Cost, OVERDUE_MS};
 use crate::jobs::recall::ledgers_named_by;
 use crate::recovery::{Records, later_changes_of_keys};
@@ -184,7 +184,6 @@ impl Replica {
                     self.admit(payment, checked, submitter)?;
                 }
             }
-            Message::Overload(report) => self.admission.on_report(cx, from, report),
             Message::Edit(signed) => {
                 if cx.membership.packs_for(&from) {
                     // The watcher sends it again if it is lost here.

@@ -1,8 +1,9 @@
 //! The router: the one place that knows every component, and passes what one returns to those that need it.
 //!
-//! This file has the start, and what clients and operators may ask. `dispatch` routes inputs, `answering` answers
+//! This file has the start, and what clients and operators may ask. `admission` takes payments on, `dispatch` routes inputs, `answering` answers
 //! summaries, `turn` runs the components in order, and `release` lets their effects out.
 
+mod admission;
 mod answering;
 mod dispatch;
 mod release;
@@ -12,16 +13,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_ledger::trust::{Motion, Restarts, Roster, SignedEdit, Verdict};
-use trellis_ledger::{Checked, Genesis, Hash, Payment, PaymentView, Rejection, Seal, State};
+use trellis_ledger::{Genesis, Hash, Seal, State};
 use trellis_scp::Paths;
 
-use crate::admission::{Admission, Health, Submitter, Try};
 use crate::availability::Availability;
 use crate::chain::OutputState;
 use crate::clock_monitor::ClockMonitor;
 use crate::common::progress::SlotProgress;
 use crate::consensus::{Consensus, withdrawn_restart};
-use crate::context::{Shared, View};
+use crate::context::Shared;
 use crate::durable::vote_journal::VoteJournal;
 use crate::governance::{EditNotTaken, Governance};
 use crate::liveness::Liveness;
@@ -39,7 +39,6 @@ pub struct Replica {
     availability: Availability,
     seals: Seals,
     mempool: Mempool,
-    admission: Admission,
     liveness: Liveness,
     recovery: Recovery,
     governance: Governance,
@@ -85,7 +84,6 @@ impl Replica {
             seals: Seals::new(cx),
             mempool: Mempool::new(cx, batches.iter().map(|(batch, _)| batch)),
             availability: Availability::new(cx, batches, proposals),
-            admission: Admission::new(cx),
             liveness: Liveness::default(),
             recovery: Recovery::new(cx),
             governance: Governance::default(),
@@ -93,63 +91,6 @@ impl Replica {
             halt: None,
             shared,
         })
-    }
-
-    /// `checked` must have found the payment signed, and may have been through [`crate::mark_funded`]. After
-    /// [`Answer::Pending`], an [`Effect::Answers`] follows.
-    pub fn submit(
-        &mut self,
-        now: Now,
-        payment: Payment,
-        checked: Checked,
-        attempt: Try,
-    ) -> Result<Answer, Halt> {
-        assert!(checked.is_signed(), "only a signed payment is submitted");
-        self.shared.set_time(now);
-        if self.shared.writes().is_slow(now) {
-            return Ok(Answer::TryLater(TryLater::SlowDisk));
-        }
-        self.admit(payment, checked, Submitter::Client(attempt))
-    }
-
-    fn admit(
-        &mut self,
-        payment: Payment,
-        mut checked: Checked,
-        submitter: Submitter,
-    ) -> Result<Answer, Halt> {
-        let health = self.health(&self.shared.view());
-        if !health.is_serving {
-            return Ok(Answer::TryLater(TryLater::NotInSync));
-        }
-        let cx = &mut self.shared.context();
-        match self.mempool.answer_at_once(cx, &payment, &mut checked)? {
-            // The watcher may have a ledger that we lack, and our batch can only go into a later one. It may also be lying,
-            // so `checked` still says that nobody has looked at the payment's owners and sums.
-            Some(Answer::TryLater(TryLater::NotYet(
-                Rejection::UnknownInput { .. } | Rejection::TooEarly,
-            ))) if submitter == Submitter::Watcher => {}
-            // Its client would wait in vain.
-            Some(Answer::Pending) if health.is_stalled => {
-                return Ok(Answer::TryLater(TryLater::Stalled));
-            }
-            Some(answer) => return Ok(answer),
-            None => {}
-        }
-        let refusal = self
-            .admission
-            .refusal(cx, &health, submitter)
-            .or_else(|| self.mempool.conflict(&payment));
-        self.admission
-            .record(submitter, payment.bytes().len() as u64, refusal);
-        if let Some(why) = refusal {
-            return Ok(Answer::TryLater(why));
-        }
-        if self.admission.is_untried(cx, submitter) {
-            self.mempool.make_room(cx, payment.bytes().len() as u64);
-        }
-        self.mempool.insert(cx, checked, payment);
-        Ok(Answer::Pending)
     }
 
     fn records(&self) -> Records<'_> {
@@ -191,41 +132,6 @@ impl Replica {
         }
     }
 
-    fn health(&self, view: &View) -> Health {
-        Health {
-            is_serving: self.halt.is_none() && self.recovery.is_serving(view),
-            is_stalled: self.liveness.is_stalled(),
-            lacks_packer: self.mempool.lacks_packer(view),
-            pending_bytes: self.mempool.pending_bytes(),
-            most_pending: self.mempool.most_pending(),
-        }
-    }
-
-    /// Why a payment's first try would be turned away now.
-    pub fn refusal(&self, now: Now) -> Option<TryLater> {
-        if self.shared.writes().is_slow(now) {
-            return Some(TryLater::SlowDisk);
-        }
-        let view = &self.shared.view_at(now);
-        self.admission
-            .refusal(view, &self.health(view), Submitter::Client(Try::First))
-    }
-
-    /// A filter for payments whose signatures have not been checked, so that an overloaded node need not check them all.
-    /// It gives the reason to refuse each, or `None` if that one should be checked and go to [`Replica::submit`].
-    pub fn screen(&mut self, now: Now) -> impl FnMut(PaymentView, &Hash, Try) -> Option<TryLater> {
-        let view = self.shared.view_at(now);
-        let health = self.health(&view);
-        let (mut screen, mempool) = (self.admission.screen(view, health), &self.mempool);
-        move |payment, id, attempt| {
-            if mempool.may_have_answer(&view, payment, id) {
-                None
-            } else {
-                screen(attempt, payment.bytes().len() as u64)
-            }
-        }
-    }
-
     /// What the driver should still try to send once we have halted. Peers on the other side of a fork can prove it only by
     /// the seals on our side, and may have nobody else to ask. The newest ledger may lack some, so those before it go too.
     pub fn last_words(&self, halt: &Halt) -> Vec<Effect> {
@@ -242,11 +148,6 @@ impl Replica {
             Some(Effect::Send { to, message })
         });
         words.collect()
-    }
-
-    /// Whether payments may be refused for want of room even while [`Replica::refusal`] gives no reason.
-    pub fn is_overloaded(&self) -> bool {
-        self.admission.is_overloaded() || self.mempool.most_pending().is_some()
     }
 
     /// Whether clients may be shown anything. It is false until we are as far as we can ever have been before.

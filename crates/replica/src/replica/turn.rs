@@ -35,7 +35,6 @@ impl Replica {
             };
             self.close(decided)?;
         }
-        self.step_admission();
         self.step_liveness()?;
         self.step_lane()?;
         self.step_governance()?;
@@ -439,17 +438,6 @@ impl Replica {
                 self.seals.book(),
                 in_lockstep,
             );
-        }
-    }
-
-    fn step_admission(&mut self) {
-        let cx = &mut self.shared.context();
-        if self.admission.is_sample_due(cx) {
-            let (checked, unchecked) = self.availability.take_check_load();
-            // What waits before we serve is from our log or from catching up, and says nothing of how fast payments come.
-            let unchecked = unchecked * u64::from(self.recovery.is_serving(cx));
-            self.admission
-                .sample(cx, checked, unchecked, self.consensus.pace());
         }
     }
 

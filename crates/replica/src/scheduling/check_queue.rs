@@ -65,18 +65,16 @@ impl CheckQueue {
         self.payments >= GROUP_PAYMENTS || self.is_hurried
     }
 
-    /// What one worker should check next, group by group, if the queue is ready. That is about one group's worth, so that other
-    /// cores get the rest, or everything if less would be left. Suspects come last, since a ledger seldom waits for them.
+    /// What one worker should check next, group by group, if the queue is ready. Of a long queue that is one round, and about one
+    /// group's worth at most, so that other cores get the rest and a batch that comes meanwhile waits little. Suspects come last,
+    /// since a ledger seldom waits for them.
     pub fn take_groups(&mut self, now_ms: u64) -> Vec<Vec<Batch>> {
-        let wanted = match self.payments {
-            _ if !self.is_ready() => 0,
-            payments if payments < 2 * GROUP_PAYMENTS => usize::MAX,
-            _ => GROUP_PAYMENTS,
-        };
+        let (is_ready, is_long) = (self.is_ready(), self.payments >= 2 * GROUP_PAYMENTS);
         (self.suspects).retain(|_, since_ms| now_ms < *since_ms + SUSPICION_MS);
         let (mut groups, mut payments) = ([Vec::new(), Vec::new()], 0);
-        while payments < wanted
-            && let Some(batch) = self.pop()
+        while is_ready
+            && !(is_long && payments >= GROUP_PAYMENTS)
+            && let Some(batch) = self.pop(!is_long || payments == 0)
         {
             payments += batch.payment_count();
             groups[usize::from(self.suspects.contains_key(&batch.lane()))].push(batch);
@@ -88,7 +86,7 @@ impl CheckQueue {
         Vec::from_iter(groups.into_iter().filter(|it| !it.is_empty()))
     }
 
-    fn pop(&mut self) -> Option<Batch> {
+    fn pop(&mut self, may_begin_rounds: bool) -> Option<Batch> {
         while !self.batches.is_empty() {
             if let Some((firm, batch)) = self
                 .batches
@@ -99,6 +97,9 @@ impl CheckQueue {
                 return Some(batch);
             }
             self.debts.grant(QUANTUM_SIGNATURES);
+            if !may_begin_rounds {
+                break;
+            }
         }
         None
     }

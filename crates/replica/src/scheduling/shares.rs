@@ -60,6 +60,11 @@ impl Shares {
         self.slowdown = (lateness_us / WAKING_US).clamp(1, MOST_SLOWDOWN);
     }
 
+    /// How many times as long as on an idle machine work takes here.
+    pub(crate) fn slowdown(&self) -> u64 {
+        self.slowdown
+    }
+
     /// Begins the rounds that are due. `are_needed` says whether no quorum can do without these validators.
     pub(crate) fn step(&mut self, now_ms: u64, are_needed: impl Fn(NodeSet) -> bool) {
         let rounds = (now_ms / ROUND_MS).saturating_sub(self.round);

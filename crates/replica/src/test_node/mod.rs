@@ -191,12 +191,6 @@ impl TestNode {
         self.shared.begin_turn(self.now);
     }
 
-    /// `peer` answers a ping at once, and its wall clock is this far behind ours.
-    pub fn measure_clock(&mut self, peer: &str, behind_ms: u64) {
-        let ours_ms = self.now.wall_ms;
-        (self.shared.peers_mut()).measured(self.now, &key(peer), ours_ms, ours_ms - behind_ms);
-    }
-
     /// With the time between slots, it is short of processor time.
     pub fn set_busy(&mut self, is_busy: bool) {
         self.shared.set_lateness(u64::from(is_busy) * 2_400);

@@ -128,7 +128,6 @@ pub enum Message {
     Edit(Box<SignedEdit>),
     /// The sender's round trip to each voter in milliseconds, in the order of their numbers.
     RoundTrips(Vec<u16>),
-    Overload(OverloadReport),
     /// For a node that asks for headers: the edit by which its own firm has since chosen another quorum set.
     NewerSet(Box<SignedEdit>),
     /// The sender is far behind, at ledger `tip`.
@@ -237,13 +236,6 @@ pub struct SnapshotOffer {
     /// The sender's own header there, if it holds that.
     pub at_your_tip: Option<Header>,
     pub snapshots: Vec<SealedSnapshot>,
-}
-
-/// The sender's queues show an overload, or it has lately refused payments.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct OverloadReport {
-    /// The bytes a second that it thinks all lanes together should take on.
-    pub capacity: u64,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -43,13 +43,11 @@ fn assert_recovers(seed: u64, times: u64, seconds: u64) {
 }
 
 #[test]
-#[should_panic(expected = "the p99 was")] // Expected to fail: bug 147.
 fn three_times_the_capacity_costs_no_speed_and_new_payments_are_prompt_five_seconds_later() {
     assert_recovers(1, 3, 12);
 }
 
 #[test]
-#[should_panic(expected = "it holds back")] // Expected to fail: bug 175.
 fn ten_times_the_capacity_costs_no_speed_and_new_payments_are_prompt_five_seconds_later() {
     assert_recovers(1, 10, 4);
 }

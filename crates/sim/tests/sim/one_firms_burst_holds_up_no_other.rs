@@ -211,7 +211,6 @@ fn other_firms_are_prompt_beside_bursts_with_one_slot_at_a_time() {
 }
 
 #[test]
-#[should_panic(expected = "the p99s were")] // Expected to fail: bug 115.
 fn other_firms_are_prompt_beside_the_bursts_of_a_firm_that_ignores_the_limit() {
     let mut run = start(FIRM_OF_ONE);
     run.ignores_limit = true;
@@ -221,7 +220,6 @@ fn other_firms_are_prompt_beside_the_bursts_of_a_firm_that_ignores_the_limit() {
 
 /// Each burst is shared out among the last seven firms, which have one validator each.
 #[test]
-#[should_panic(expected = "the p99s were")] // Expected to fail: bug 115.
 fn other_firms_are_prompt_beside_bursts_at_several_firms_at_once() {
     let mut run = start(FIRM_OF_ONE);
     let (first, machines) = (run.firm[0], run.world.machine_count());

@@ -4,7 +4,7 @@
 
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Batch, Charter, Output, Payment, PaymentBuilder};
-use trellis_replica::{Answer, Message, OverloadReport, TryLater, Tuning};
+use trellis_replica::{Answer, Message, TryLater, Tuning};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Broken, Fault, Graph, Plan, World};
@@ -180,23 +180,6 @@ fn a_rate_just_over_the_ceiling_is_noticed_before_a_ledger_s_worth_is_left_over(
 }
 
 #[test]
-fn one_liar_s_reports_ration_nobody() {
-    play(plan(), |world| {
-        let mut clients = Clients {
-            firms: 3,
-            ..Clients::new(world)?
-        };
-        let report = Message::Overload(OverloadReport { capacity: 0 });
-        for _ in 0..20 {
-            world.forge(3, &[0, 1, 2], report.clone());
-            assert_eq!(clients.send(world, 5, 6, 0)?, 0);
-            assert!(!world.replica(0).unwrap().is_overloaded());
-        }
-        Ok(())
-    });
-}
-
-#[test]
 fn a_rush_is_refused_and_afterwards_new_payments_go_ahead_of_its_backlog() {
     play(plan(), |world| {
         let mut clients = Clients::new(world)?;
@@ -270,47 +253,6 @@ fn one_slow_validator_of_four_does_not_make_the_others_refuse_more_in_a_rush() {
         // Of 1,200 in 24 s, six ledgers can take 156 each.
         let refused = clients.send(world, 120, 10, 0)?;
         assert!(refused < 360, "{refused}");
-        Ok(())
-    });
-}
-
-#[test]
-fn word_of_a_rush_takes_a_blocking_set_and_does_not_keep_itself_up() {
-    let plan = crawling(with_liars(0, Graph::flat(5, 7), &[]));
-    play(plan, |world| {
-        let report = Message::Overload(OverloadReport { capacity: 0 });
-        let rationing = |world: &World| {
-            (0..7)
-                .filter(|it| world.replica(*it).unwrap().is_overloaded())
-                .count()
-        };
-        world.close_ledgers(2)?;
-        for (sender, expected) in [(4, 0), (5, 0), (6, 4)] {
-            world.forge(sender, &[0, 1, 2, 3], report.clone());
-            world.run_for(500)?;
-            assert_eq!(rationing(world), expected);
-        }
-        world.close_ledgers(8)?;
-        assert_eq!(rationing(world), 0);
-        Ok(())
-    });
-}
-
-/// Two of seven are always a ledger behind, and the next closes before the wait for them is over.
-#[test]
-fn a_rush_ends_even_where_short_ledgers_leave_distant_validators_behind() {
-    let mut plan = with_liars(0, Graph::flat(5, 7), &[]);
-    (plan.graph.one_way_ms[5], plan.graph.one_way_ms[6]) = (vec![700; 7], vec![700; 7]);
-    play(plan, |world| {
-        let report = Message::Overload(OverloadReport { capacity: 0 });
-        world.close_ledgers(10)?;
-        [2, 3, 4]
-            .into_iter()
-            .for_each(|sender| world.forge(sender, &[0], report.clone()));
-        world.run_for(500)?;
-        assert!(world.replica(0).unwrap().is_overloaded());
-        world.run_for(20_000)?;
-        assert!(!world.replica(0).unwrap().is_overloaded());
         Ok(())
     });
 }

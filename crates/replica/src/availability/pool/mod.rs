@@ -152,8 +152,6 @@ pub(super) struct Pool {
     /// The weight of each lane's batches, and of all.
     lane_bytes: BTreeMap<PublicKey, u64>,
     bytes: u64,
-    /// The bytes that were checked of each lane since they were last asked for.
-    checked_bytes: BTreeMap<PublicKey, u64>,
     /// How many batches it has ever taken in.
     arrivals: u64,
 }
@@ -223,12 +221,6 @@ impl Pool {
         self.lane_bytes.get(lane).copied().unwrap_or(0)
     }
 
-    /// Of the batches whose checks are under way, or waiting their turn.
-    pub fn unchecked_bytes(&self) -> u64 {
-        let unchecked = self.held.values().filter(|held| held.checked.is_none());
-        unchecked.map(|held| held.batch.size() as u64).sum()
-    }
-
     /// While this stays the same, a search of the pool finds nothing new. In a stall the pool is large and turns are
     /// many, so searching in each would take the processors that the network needs to recover.
     pub fn version(&self, state: &State) -> (u64, u64) {
@@ -244,9 +236,6 @@ impl Pool {
     }
 
     pub fn insert(&mut self, held: Held) {
-        if held.checked.is_some() {
-            *self.checked_bytes.entry(held.batch.lane()).or_default() += held.batch.size() as u64;
-        }
         let (lane, size) = (held.batch.lane(), weight(&held.batch));
         if self.held.insert(held.batch.hash(), held).is_none() {
             *self.lane_bytes.entry(lane).or_default() += size;
@@ -268,7 +257,6 @@ impl Pool {
             return;
         };
         held.has_bad_payment = !checked.iter().all(Checked::is_signed);
-        *self.checked_bytes.entry(held.batch.lane()).or_default() += held.batch.size() as u64;
         held.checked = Some(checked);
     }
 
@@ -298,10 +286,6 @@ impl Pool {
             needs_keeping,
             batch: &held.batch,
         })
-    }
-
-    pub fn take_checked_bytes(&mut self) -> BTreeMap<PublicKey, u64> {
-        std::mem::take(&mut self.checked_bytes)
     }
 
     /// Drops the batches that the tip's ledger has made stale, and what has waited longer than the log would remember it.

@@ -1,6 +1,0 @@
-mod a_backlog_starves_no_retry;
-mod a_ceiling_holds_for_each_ledger;
-mod a_liar_cannot_lift_a_quota;
-mod a_stall_is_no_overload;
-mod quotas_are_fair_and_fit;
-mod the_rate_settles_at_what_processors_can_do;
