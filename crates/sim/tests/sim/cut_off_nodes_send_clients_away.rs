@@ -158,9 +158,9 @@ fn slow_links_are_soon_told_from_cut_ones() {
             loss_percent: 0,
             repeat_percent: 0,
         });
-        pay(world, 0);
+        let first = pay(world, 0);
         world.close_ledgers(3)?;
-        assert_serves(world, 0)
+        assert_serves_beside(world, 0, &[first])
     });
 }
 
@@ -315,7 +315,8 @@ fn a_node_whose_every_slot_is_slow_lets_its_clients_wait() {
             world.run_for(3_000 + 8_000)?;
             assert_eq!(world.last_answer(3, &payment) == STALLED, is_first);
             world.end(deafness);
-            world.close_ledgers(1)?;
+            let next = world.height() + 1;
+            world.wait_for("its ledger", |world| world.tip_of(3) >= Some(next))?;
             world.run_for(100)?;
         }
         Ok(())
