@@ -325,7 +325,10 @@ impl Availability {
         let is_new = draft.is_none();
         let manifest = draft.unwrap_or_else(|| self.choose_batches(cx, request));
         // The batch that has woken a resting network has only just come, and would miss its slot.
-        if manifest.is_empty() && self.pool.has_unchecked() && !cx.is_due(request.latest_ms) {
+        if manifest.is_empty()
+            && self.pool.unchecked_since_ms().is_some()
+            && !cx.is_due(request.latest_ms)
+        {
             return Ok(None);
         }
         let proposal = Proposal::sign_with_advice(

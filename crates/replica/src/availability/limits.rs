@@ -57,6 +57,8 @@ pub(super) const LATE_FIRM_LEDGERS: Backoff = Backoff {
     factor: 4,
     most: 1_024,
 };
+/// A check that has waited this long stands in a queue, and nothing is listed early meanwhile.
+pub(super) const QUEUED_CHECK_MS: u64 = 200;
 /// A leader is told of this many of a lane's waiting batches, the oldest, so that no lane crowds out the others.
 pub(super) const ACKNOWLEDGED_PER_LANE: usize = 64;
 /// The most batches that one voter can acknowledge for one slot.

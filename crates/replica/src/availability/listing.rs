@@ -11,7 +11,7 @@ use trellis_ledger::{Batch, BatchRef, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::Availability;
-use super::limits::{BASE_SHARE_BYTES, MAX_ACKNOWLEDGED, OUTLINE_WINDOWS};
+use super::limits::{BASE_SHARE_BYTES, MAX_ACKNOWLEDGED, OUTLINE_WINDOWS, QUEUED_CHECK_MS};
 use super::outcomes::carries_a_restart;
 use super::pool::{Held, share_out, weight};
 use crate::common::bodies::{COMING_LEADERS, ProposalRequest};
@@ -117,13 +117,18 @@ impl Availability {
     ) -> Vec<BatchRef> {
         let slot = request.slot;
         let holds_restarts_back = self.holds_restarts_back();
+        // The voters' checks then probably queue too, and the slot would wait for them.
+        let checks_queue = (self.pool.unchecked_since_ms())
+            .is_some_and(|it| it + QUEUED_CHECK_MS <= cx.now.steady_ms);
         let acknowledged = self.acknowledged.entry(slot).or_default();
         let pool = self.pool.authenticate(cx.network);
         let firms = pool.waiting_by_firm(cx.state, slot).into_iter();
         let allowed = Vec::from_iter(firms.map(|mut waiting| {
             waiting.retain(|it| !(holds_restarts_back && carries_a_restart(&it.batch)));
             acknowledged.allowed(cx, waiting, |held| {
-                held.arrived_ms > request.early_after_ms && self.punctuality.allows(cx, held)
+                !checks_queue
+                    && held.arrived_ms > request.early_after_ms
+                    && self.punctuality.allows(cx, held)
             })
         }));
         let early = allowed

@@ -18,6 +18,12 @@ use super::round_robin::{Debts, Firm, RoundRobin};
 const GROUP_PAYMENTS: usize = 1_536;
 /// What each firm may have checked in a round.
 const QUANTUM_SIGNATURES: u64 = 128;
+/// No honest lane's window lets more checks queue than take this long.
+const LONGEST_QUEUE_MS: u64 = 2_000;
+/// A group that is quicker than this shows no shortage of processors.
+const SLOW_GROUP_MS: u64 = 100;
+/// After a slow group, a firm with a longer queue is passed over for this long. Votes need the time.
+const REST_MS: u64 = 1_000;
 const MAX_WAIT_MS: u64 = 500;
 /// How long a lane is checked apart after a bad signature. It costs little, so a liar is not let back in soon.
 const SUSPICION_MS: u64 = 3_600_000;
@@ -33,6 +39,10 @@ pub struct CheckQueue {
     due_ms: Option<u64>,
     /// Until the queue is next empty, groups are checked however small they are.
     is_hurried: bool,
+    /// The firm that had the last group of a long queue to itself, and the time by which that group is overdue.
+    alone: Option<(Firm, u64)>,
+    /// A firm whose batches are passed over, and until when.
+    resting: Option<(Firm, u64)>,
     /// The lanes that have carried a bad signature, and when they last did.
     suspects: BTreeMap<PublicKey, u64>,
 }
@@ -46,7 +56,7 @@ impl CheckQueue {
     /// For [`crate::Effect::Check`].
     pub fn push(&mut self, now_ms: u64, batch: Batch) {
         self.payments += batch.payment_count();
-        let firm = Firm::of(self.roster.as_deref(), &batch.lane());
+        let firm = self.firm_of(&batch);
         self.batches.push(firm, batch.lane(), batch);
         self.due_ms.get_or_insert(now_ms + MAX_WAIT_MS);
     }
@@ -62,13 +72,14 @@ impl CheckQueue {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.payments >= GROUP_PAYMENTS || self.is_hurried
+        self.payments >= GROUP_PAYMENTS && self.resting.is_none() || self.is_hurried
     }
 
     /// What one worker should check next, group by group, if the queue is ready. Of a long queue that is one round, and about one
     /// group's worth at most, so that other cores get the rest and a batch that comes meanwhile waits little. Suspects come last,
     /// since a ledger seldom waits for them.
     pub fn take_groups(&mut self, now_ms: u64) -> Vec<Vec<Batch>> {
+        self.resting.take_if(|(_, until_ms)| *until_ms <= now_ms);
         let (is_ready, is_long) = (self.is_ready(), self.payments >= 2 * GROUP_PAYMENTS);
         (self.suspects).retain(|_, since_ms| now_ms < *since_ms + SUSPICION_MS);
         let (mut groups, mut payments) = ([Vec::new(), Vec::new()], 0);
@@ -80,17 +91,39 @@ impl CheckQueue {
             groups[usize::from(self.suspects.contains_key(&batch.lane()))].push(batch);
         }
         self.payments -= payments;
+        let mut firms = groups.iter().flatten().map(|it| self.firm_of(it));
+        let alone = firms
+            .next()
+            .filter(|first| is_long && firms.all(|it| it == *first));
+        let allowed_ms = LONGEST_QUEUE_MS * payments as u64 / self.payments.max(1) as u64;
+        self.alone = alone.map(|firm| (firm, now_ms + allowed_ms.max(SLOW_GROUP_MS)));
         if self.batches.is_empty() {
-            (self.due_ms, self.is_hurried) = (None, false);
+            (self.due_ms, self.is_hurried, self.resting) = (None, false, None);
+        } else if let Some((_, until_ms)) = self.resting
+            && is_ready
+            && !self.has_work()
+        {
+            (self.due_ms, self.is_hurried) = (Some(until_ms), false);
         }
         Vec::from_iter(groups.into_iter().filter(|it| !it.is_empty()))
     }
 
+    fn firm_of(&self, batch: &Batch) -> Firm {
+        Firm::of(self.roster.as_deref(), &batch.lane())
+    }
+
+    fn has_work(&self) -> bool {
+        self.batches
+            .firms()
+            .any(|firm| self.resting.is_none_or(|it| it.0 != firm))
+    }
+
     fn pop(&mut self, may_begin_rounds: bool) -> Option<Batch> {
-        while !self.batches.is_empty() {
+        let resting = self.resting.map(|it| it.0);
+        while self.has_work() {
             if let Some((firm, batch)) = self
                 .batches
-                .pop(|it, _| self.debts.of(it) < QUANTUM_SIGNATURES)
+                .pop(|it, _| Some(it) != resting && self.debts.of(it) < QUANTUM_SIGNATURES)
             {
                 self.debts
                     .charge(firm, batch.payments().map(|it| it.weight()).sum());
@@ -105,6 +138,12 @@ impl CheckQueue {
     }
 
     pub fn on_checked(&mut self, now_ms: u64, batch: &Batch, checked: &[Checked]) {
+        let firm = self.firm_of(batch);
+        if let Some((_, overdue_ms)) = self.alone.take_if(|it| it.0 == firm)
+            && now_ms >= overdue_ms
+        {
+            self.resting = Some((firm, now_ms + REST_MS));
+        }
         if !checked.iter().all(Checked::is_signed) {
             self.suspects.insert(batch.lane(), now_ms);
         }
@@ -160,6 +199,25 @@ mod tests {
         (0..3 * GROUP_PAYMENTS).for_each(|_| queue.push(0, bulk.clone()));
         queue.push(0, batch(2, 2, true));
         assert!(numbers(queue.take_groups(0))[0].contains(&2));
+    }
+
+    /// Whether a firm's queue of about 36 groups is served at once after one that took `took_ms`.
+    fn goes_on(took_ms: u64) -> bool {
+        let (mut queue, bulk) = (CheckQueue::default(), batch(1, 1, true));
+        (0..3 * GROUP_PAYMENTS).for_each(|_| queue.push(0, bulk.clone()));
+        queue.take_groups(0);
+        queue.on_checked(took_ms, &bulk, &[]);
+        let goes_on = !queue.take_groups(took_ms).is_empty();
+        assert_eq!(queue.is_ready(), goes_on, "workers would spin");
+        let due_ms = queue.deadline_ms().unwrap();
+        queue.hurry();
+        assert!(!queue.take_groups(due_ms).is_empty());
+        goes_on
+    }
+
+    #[test]
+    fn a_firm_rests_only_if_its_checks_would_take_seconds() {
+        assert_eq!([10, SLOW_GROUP_MS].map(goes_on), [true, false]);
     }
 
     /// How many good payments shared a group with a bad one, and so were checked again.

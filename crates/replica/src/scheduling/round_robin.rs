@@ -68,6 +68,10 @@ impl<T> RoundRobin<T> {
         items
     }
 
+    pub fn firms(&self) -> impl Iterator<Item = Firm> {
+        self.0.iter().map(|it| it.0)
+    }
+
     /// Those that have something queued.
     pub fn nodes(&self) -> impl Iterator<Item = PublicKey> {
         self.0.iter().flat_map(|it| &it.1).map(|it| it.0)

@@ -213,8 +213,10 @@ impl Pool {
             .map(|held| &held.batch)
     }
 
-    pub fn has_unchecked(&self) -> bool {
-        self.held.values().any(|held| held.checked.is_none())
+    /// When the oldest batch arrived that has yet to be checked.
+    pub fn unchecked_since_ms(&self) -> Option<u64> {
+        let unchecked = self.held.values().filter(|held| held.checked.is_none());
+        unchecked.map(|held| held.arrived_ms).min()
     }
 
     pub fn bytes_of(&self, lane: &PublicKey) -> u64 {
