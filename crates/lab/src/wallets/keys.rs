@@ -3,6 +3,7 @@
 //! A node cannot tell these keys from others, and checks their signatures at the same cost. They are no secret.
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT as BASE;
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use sha2::{Digest, Sha512};
 use trellis_ledger::{Hash, PublicKey, Signature};
@@ -13,10 +14,11 @@ pub type Wallet = u32;
 const ROW: u32 = 4_096;
 
 pub struct WalletKeys {
-    count: u32,
     first: Scalar,
     /// The points of the first [`ROW`] wallets.
     row: Vec<EdwardsPoint>,
+    /// Their encodings, which serve as the commitments of signatures.
+    commitments: Vec<CompressedEdwardsY>,
     /// What takes that row to each later one.
     offsets: Vec<EdwardsPoint>,
 }
@@ -29,15 +31,15 @@ impl WalletKeys {
                 .collect()
         };
         let first = scalar_of(&[b"trellis-lab/wallets"]);
-        let row = steps(EdwardsPoint::mul_base(&first), BASE, ROW);
+        let row: Vec<_> = steps(EdwardsPoint::mul_base(&first), BASE, ROW);
         let offsets = steps(
             EdwardsPoint::default(),
             BASE * Scalar::from(ROW),
             count.div_ceil(ROW),
         );
         WalletKeys {
-            count,
             first,
+            commitments: EdwardsPoint::compress_batch_alloc(&row),
             row,
             offsets,
         }
@@ -59,12 +61,12 @@ impl WalletKeys {
     ///
     /// The nonce comes from the tables too, which would give a real key away. Checking it costs what any other does.
     pub fn sign(&self, wallet: Wallet, public: &PublicKey, digest: &Hash) -> Signature {
-        let lender = (u32::from_le_bytes(digest.0.as_chunks().0[0]) ^ wallet) % self.count;
+        let lender = (u32::from_le_bytes(digest.0.as_chunks().0[0]) ^ wallet) % ROW;
         let (secret, nonce) = (
             self.first + Scalar::from(wallet),
             self.first + Scalar::from(lender),
         );
-        let commitment = self.point(lender).compress().0;
+        let commitment = self.commitments[lender as usize].0;
         let response = nonce + scalar_of(&[&commitment, &public.0, &digest.0]) * secret;
         let mut signature = [0; 64];
         signature.copy_from_slice([commitment, response.to_bytes()].as_flattened());
