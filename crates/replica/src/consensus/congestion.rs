@@ -18,7 +18,7 @@ use trellis_quorum::NodeSet;
 
 use super::limits::{
     AVERAGED_TICKS, FEW_FIRMS, FIRST_LATENCY_MS, LATENCY_SAMPLES, MAX_INTERVAL_MS, MAX_STEP_MS,
-    MIN_INTERVAL_MS, MOST_COUNTED_LATENESS_US, QUICK_WRITE_MS, SLICE_MEASURE_MS,
+    MIN_INTERVAL_MS, MOST_COUNTED_LATENESS_US, SLICE_MEASURE_MS,
 };
 use crate::context::View;
 
@@ -35,8 +35,6 @@ pub(super) struct Congestion {
     /// The round trip to the slowest peer that we cannot do without, and when we worked that out.
     slice_round_trip_ms: u64,
     slice_measured_ms: u64,
-    /// How long the last round took of a slot that needed several, and for how many more slots that counts.
-    needed: Option<(u64, usize)>,
     /// A running mean of how late our ticks are.
     lateness_us: u64,
     /// How much longer than usual a body may take, because batches are queueing on their way to us.
@@ -60,7 +58,6 @@ impl Congestion {
             round_trip_ms: 0,
             slice_round_trip_ms: 0,
             slice_measured_ms: 0,
-            needed: None,
             lateness_us: 0,
             queue_ms: 0,
         }
@@ -91,19 +88,11 @@ impl Congestion {
     }
 
     pub fn on_decided(&mut self, sample_ms: u64) {
-        self.needed = (self.needed).and_then(|(ms, slots)| Some((ms, slots.checked_sub(1)?)));
         self.samples_ms.push_front(sample_ms);
         self.samples_ms.truncate(LATENCY_SAMPLES);
         let samples = self.samples_ms.iter();
         self.latency_ms = median(samples.clone().copied());
         self.spread_ms = median(samples.map(|ms| ms.abs_diff(self.latency_ms)));
-    }
-
-    /// A slot was decided only after its first rounds had all failed, in a round that took `round_ms`. Without this, each
-    /// later slot would begin with the step that has just proved too short, until the median has caught up. The last round
-    /// alone is the measure, since the wait for a quorum that was away says nothing about the next slot.
-    pub fn on_hard_won(&mut self, round_ms: u64) {
-        self.needed = Some((round_ms, LATENCY_SAMPLES));
     }
 
     /// Slots teach us of slow links only once they end, and with too short a step that takes many rounds. Pings are quicker.
@@ -197,8 +186,7 @@ impl Congestion {
     /// A slot takes four message delays, so this is two, and a margin.
     pub fn step_ms(&self, view: &View) -> u64 {
         let spread_ms = (4 * self.spread_ms).min(self.latency_ms / 4);
-        let latency_ms = self.needed.map_or(0, |(ms, _)| ms).max(self.latency_ms);
-        self.step_for(view, latency_ms, spread_ms)
+        self.step_for(view, self.latency_ms, spread_ms)
     }
 
     /// The step that links, disks and processors explain. Lost messages make slots longer, but not this.
@@ -209,9 +197,7 @@ impl Congestion {
     fn step_for(&self, view: &View, latency_ms: u64, spread_ms: u64) -> u64 {
         let margin_ms = view.config.tuning.timeout_margin_ms.max(spread_ms);
         // Each delay includes a write. If our disk has become slow, others' may have too, and slots would show that too late.
-        // On a slow disk each also waits for the write before it.
-        let writes_ms = 2 * (view.write_ms + view.write_ms.saturating_sub(QUICK_WRITE_MS));
-        let two_delays_ms = (latency_ms / 2).max(self.round_trip_ms + writes_ms);
+        let two_delays_ms = (latency_ms / 2).max(self.round_trip_ms + 2 * view.write_ms);
         // The margin is there to cover a needed peer that is only a little further off than most.
         let two_delays_ms = match self.slice_round_trip_ms {
             ms if ms > two_delays_ms + margin_ms => ms,

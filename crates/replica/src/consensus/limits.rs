@@ -14,8 +14,6 @@ pub(super) const FIRST_LATENCY_MS: u64 = 600;
 pub(super) const LATENCY_SAMPLES: usize = 9;
 /// Whatever the safety margin, the failed rounds of so few firms say more about them than about the network.
 pub(super) const FEW_FIRMS: u32 = 2;
-/// A slot that comes to this round suggests that the step is too short. One failed round is more likely its leader's fault.
-pub(super) const HARD_WON_ROUND: u32 = 3;
 /// A signer pays nothing to have its statements passed on in rounds up to this one.
 pub(super) const LAST_FREE_ROUND: u32 = 16;
 
@@ -23,12 +21,6 @@ pub(super) const LAST_FREE_ROUND: u32 = 16;
 pub(super) const OUTAGE_FACTOR: u64 = 3;
 /// How often the round trip to our nearest slice is worked out anew. Pings come as often while a peer seems late.
 pub(super) const SLICE_MEASURE_MS: u64 = 100;
-/// Writes that take no longer than this seldom wait for each other.
-pub(super) const QUICK_WRITE_MS: u64 = 50;
-/// While rounds have failed in this many open slots...
-pub(super) const FAILING_SLOTS: usize = 3;
-/// ...a voter pings the others this often.
-pub(super) const FAILING_PING_MS: u64 = 500;
 /// How long a round may outlast its steps while it waits for slow nodes that it needs. It is bounded because
 /// votes may have been lost, and a new round sends new ones.
 pub(super) const OVERTIME_MS: u64 = 2_000;

@@ -49,7 +49,7 @@ use self::behind::Behind;
 use self::congestion::Congestion;
 use self::exchange::Exchange;
 use self::heard::{Forgers, Heard};
-use self::limits::{ACKNOWLEDGING_MS, FAILING_PING_MS, FAILING_SLOTS};
+use self::limits::ACKNOWLEDGING_MS;
 use self::open_slot::OpenSlot;
 use self::pacing::Pacer;
 use self::placement::Placement;
@@ -80,8 +80,6 @@ pub(crate) struct Consensus {
     heard_since_ms: u64,
     /// When we last closed a slot that had lacked a quorum.
     outage_ended_ms: u64,
-    /// When failing rounds may next have us ping the voters.
-    next_ping_ms: u64,
     far_audience: FarAudience,
     /// Those whose turns in the open slots have gone to the survivors of a restart.
     missing_leaders: NodeSet,
@@ -114,7 +112,6 @@ impl Consensus {
             exchange: Exchange::new(view),
             heard_since_ms: 0,
             outage_ended_ms: 0,
-            next_ping_ms: 0,
             far_audience: FarAudience::default(),
             missing_leaders: NodeSet::EMPTY,
             expected_turns: (None, Vec::new()),
@@ -197,23 +194,6 @@ impl Consensus {
             || cx.state.governance().changes_at().is_some();
         self.pacer
             .plan(cx, &mut self.slots, has_batches, wants_ledgers);
-        self.ping_if_rounds_fail(cx);
-    }
-
-    /// Rounds that fail in several slots at once suggest that links have become slow. Only pings can show that before a slot ends.
-    /// On full links they would only measure our own queues.
-    fn ping_if_rounds_fail(&mut self, cx: &mut Context) {
-        let is_failing = |open: &&OpenSlot| {
-            open.has_begun(cx) && open.scp.requested() > 1 && open.scp.accepted().is_none()
-        };
-        if cx.now.steady_ms >= self.next_ping_ms
-            && cx.membership.is_voter()
-            && !self.congestion.are_links_full()
-            && self.slots.iter().filter(is_failing).count() >= FAILING_SLOTS
-        {
-            self.next_ping_ms = cx.now.steady_ms + FAILING_PING_MS;
-            cx.send_to(cx.membership.federation.voters(), cx.ping());
-        }
     }
 
     /// A peer has shown that it is in `slot`, or past it.

@@ -8,8 +8,7 @@ use trellis_scp::{Certificate, Kind, Output, Phase, QUICK_ROUNDS, Timing, Value}
 
 use super::Consensus;
 use super::host::Host;
-use super::limits::LAST_FREE_ROUND;
-use super::limits::{HARD_WON_ROUND, OUTAGE_FACTOR, OVERTIME_MS};
+use super::limits::{LAST_FREE_ROUND, OVERTIME_MS};
 use super::open_slot::begin_scp;
 use crate::common::seal_book::SealBook;
 use crate::context::writes::MAX_LEDGERS;
@@ -313,10 +312,6 @@ impl Consensus {
                 self.congestion.on_decided(sample_ms.min(longest_ms));
             } else {
                 self.congestion.measure_links(cx);
-            }
-            if round >= HARD_WON_ROUND {
-                // That round may itself have sat out a partition.
-                (self.congestion).on_hard_won(round_ms.min(OUTAGE_FACTOR * longest_ms));
             }
             let since_ms = start_ms.saturating_sub(self.congestion.step_ms(cx));
             self.heard_since_ms = self.heard_since_ms.max(since_ms).max(1);
