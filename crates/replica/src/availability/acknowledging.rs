@@ -82,7 +82,7 @@ impl Availability {
         it.told
             .retain(|key, _| turns.iter().any(|it| (it.slot, it.leader) == *key));
         if it.told.len() < turns.len() || it.has_news && cx.is_due(it.told_ms + gap_ms / 2) {
-            self.tell_leaders(cx, turns);
+            self.tell_leaders(cx, turns, interval_ms);
         }
         Ok(())
     }
@@ -100,13 +100,15 @@ impl Availability {
     }
 
     /// The first word for a turn goes out even if it names no batch, since it shows the leader that we are heard.
-    fn tell_leaders(&mut self, cx: &mut Context, turns: &[Turn]) {
+    fn tell_leaders(&mut self, cx: &mut Context, turns: &[Turn], interval_ms: u64) {
+        // On busy machines the interval is longer, and so is a forwarder's turn.
+        let grace_ms = (2 * GRACE_MS).max(interval_ms / 2);
         let (it, state) = (&mut self.acknowledging, cx.state);
         (it.told_ms, it.has_news) = (cx.now.steady_ms, false);
         let mut sound = Vec::from_iter(self.pool.authenticate(cx.network).sound());
         sound.sort_by_key(|held| (held.batch.lane(), held.batch.number()));
         for &turn in turns {
-            let latest_ms = turn.nominated_ms.map_or(u64::MAX, |ms| ms + 2 * GRACE_MS);
+            let latest_ms = turn.nominated_ms.map_or(u64::MAX, |ms| ms + grace_ms);
             let lanes = sound.chunk_by(|a, b| a.batch.lane() == b.batch.lane());
             let waiting = lanes.flat_map(|lane| {
                 let waiting = lane.iter().filter(|held| {

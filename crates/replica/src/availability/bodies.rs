@@ -10,7 +10,7 @@ use trellis_ledger::{BatchRef, Hash, Ledger, Proposal, PublicKey};
 
 use super::Availability;
 use super::fetching::Fetch;
-use super::limits::{LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER};
+use super::limits::{LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER, MOST_UNCHECKED_BYTES};
 use super::outcomes::{Foreseen, foresee};
 use super::pool::{Lookup, Pool};
 use super::storing::{self, Payer};
@@ -267,19 +267,32 @@ impl Availability {
                 cx.disk.require_sync();
             }
             pin_batches(cx, &mut self.pool, proposal)?;
-            self.events.push(BodyEvent::Available { slot, hash });
+            let roster = cx.roster();
+            let firm_of = |key| roster.id(&key).map(|it| roster.firm_index(it));
+            let firm = firm_of(proposal.value.proposer);
+            let listed = (proposal.manifest.iter()).filter_map(|it| self.pool.held(&it.hash));
+            let own = listed.filter(|it| firm_of(it.batch.lane()) == firm);
+            let supplied_ms = own.map(|it| it.arrived_ms).max().unwrap_or(0);
+            self.events.push(BodyEvent::Available {
+                slot,
+                hash,
+                supplied_ms,
+            });
             self.has_new_checks = true;
         }
         Ok(())
     }
 
-    /// Finds the valid bodies whose last checks have ended.
+    /// Finds the valid bodies that are checked, or nearly.
     pub(super) fn report_checked_bodies(&mut self, view: &View) {
         for (&slot, open) in &mut self.slots {
             for (&hash, body) in &mut open.bodies {
                 if !body.is_checked
                     && body.valid == Some(true)
-                    && self.pool.has_checked(view.state, &body.proposal.manifest)
+                    && self
+                        .pool
+                        .unchecked_bytes(view.state, &body.proposal.manifest)
+                        <= MOST_UNCHECKED_BYTES
                 {
                     body.is_checked = true;
                     self.events.push(BodyEvent::Checked { slot, hash });
@@ -404,7 +417,7 @@ fn pin_batches(
             storing::keep_batch(cx, listed.batch, Payer::AuthorOr(value.proposer))?;
         }
     }
-    if !pool.has_checked(state, manifest) {
+    if pool.unchecked_bytes(state, manifest) > 0 {
         cx.emit(Effect::HurryChecks);
     }
     Ok(())

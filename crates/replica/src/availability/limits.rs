@@ -45,6 +45,8 @@ pub(super) const FIRM_POOL_LEDGERS: u64 = 2;
 
 // Acknowledging batches.
 
+/// A vote waits while more than this of its body is unchecked. It is about 1,200 payments, or 10 ms of one core.
+pub(super) const MOST_UNCHECKED_BYTES: usize = 256 << 10;
 /// A voter has new batches checked this many times from one slot to the next...
 pub(super) const CHECKS_PER_INTERVAL: u64 = 4;
 /// ...and at least this often.

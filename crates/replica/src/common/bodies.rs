@@ -49,7 +49,12 @@ pub(crate) enum BodyEvent {
     Proposed { value: Value, arrived_ms: u64 },
     /// The whole body is here, is valid, and will be synced before anything leaves this node. Its close time has not
     /// been compared with any clock. It always follows the `Proposed` of the same value.
-    Available { slot: u64, hash: Hash },
+    Available {
+        slot: u64,
+        hash: Hash,
+        /// When the last of the batches came that are of its proposer's own firm.
+        supplied_ms: u64,
+    },
     /// Its payments' signatures have been checked, so it could be applied at once. It always follows `Available`.
     Checked { slot: u64, hash: Hash },
     /// The value names the outcome of its ledger if that changes the trust map, and otherwise an

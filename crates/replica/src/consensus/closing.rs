@@ -50,7 +50,7 @@ impl Consensus {
         }
     }
 
-    /// Whether the first slot's leader was late with its nomination, or with its vote to commit. No lane can cause either.
+    /// Whether the first slot's leader was late with its nomination, its own firm's batches or its vote to commit. No other firm can cause that.
     fn has_dawdled(&self, view: &View) -> bool {
         let (open, slack_ms) = (self.first(), self.congestion.step_ms(view) / 2);
         let one_way_ms = view.peers.one_way_ms(&view.key_of(open.leader()));
@@ -59,6 +59,12 @@ impl Consensus {
         if open.nominated_ms > Some(open.schedule.due_ms + allowed_ms) {
             // Unless batches were waiting, it may have been resting.
             return open.schedule.had_batches;
+        }
+        if open
+            .nominated_ms
+            .is_some_and(|ms| open.supplied_ms > ms + slack_ms)
+        {
+            return true;
         }
         // Trouble in the network would have slowed the slots that overlap it too.
         let mut later_ms = self.slots.iter().skip(1).filter_map(|it| it.took_ms);

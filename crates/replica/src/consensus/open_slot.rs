@@ -21,6 +21,8 @@ pub(super) struct OpenSlot {
     pub schedule: Schedule,
     /// When we first held both a nomination and the proposal that it names, and our clock allowed that.
     pub nominated_ms: Option<u64>,
+    /// When we had those of the first leader's batches that are of its own firm.
+    pub supplied_ms: u64,
     /// When the last vote to prepare came, or our own became possible.
     pub prepared_ms: u64,
     /// When the first leader's vote to commit came.
@@ -51,6 +53,7 @@ impl OpenSlot {
             opened_ms: view.now.steady_ms,
             schedule,
             nominated_ms: None,
+            supplied_ms: 0,
             prepared_ms: 0,
             leader_committed_ms: None,
             took_ms: None,

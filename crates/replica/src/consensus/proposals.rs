@@ -86,12 +86,19 @@ impl Consensus {
                     });
                 }
             }
-            BodyEvent::Available { slot, hash } => {
+            BodyEvent::Available {
+                slot,
+                hash,
+                supplied_ms,
+            } => {
                 if let Some(open) = self.find_mut(slot)
                     && let Some(it) = open.proposals.get_mut(&hash)
                 {
                     if open.scp.nominated().is_some() {
                         open.prepared_ms = view.now.steady_ms;
+                    }
+                    if it.value.proposer == view.key_of(open.scp.leader_of(1)) {
+                        open.supplied_ms = supplied_ms;
                     }
                     it.is_available = true;
                     it.has_right_outcome |= !view.may_change_map_in(slot)

@@ -58,7 +58,11 @@ impl Voter {
     }
 
     fn make_available(&mut self, slot: u64, hash: Hash) {
-        let event = BodyEvent::Available { slot, hash };
+        let event = BodyEvent::Available {
+            slot,
+            hash,
+            supplied_ms: 0,
+        };
         self.consensus.on_body_event(&self.node.view(), event);
     }
 }

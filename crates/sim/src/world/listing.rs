@@ -16,6 +16,7 @@ impl World {
                     message: Message::Outline(outline),
                     ..
                 } if is_honest => self.check_outline(at, outline)?,
+                Effect::Send { message, .. } => self.listings.on_sent(message),
                 Effect::Closed(ledger) => {
                     self.listings.on_closed(at, ledger.header.sequence);
                     if is_honest && self.only_lanes_misbehave() {

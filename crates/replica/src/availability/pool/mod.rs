@@ -193,8 +193,11 @@ impl Pool {
         Lookup { held, missing }
     }
 
-    pub fn has_checked(&self, state: &State, manifest: &[BatchRef]) -> bool {
-        fresh(state, manifest).all(|it| self.held.get(it).is_some_and(|it| it.checked.is_some()))
+    /// Of a manifest whose batches we hold.
+    pub fn unchecked_bytes(&self, state: &State, manifest: &[BatchRef]) -> usize {
+        let held = fresh(state, manifest).filter_map(|it| self.held.get(it));
+        let unchecked = held.filter(|it| it.checked.is_none());
+        unchecked.map(|it| it.batch.size()).sum()
     }
 
     /// The checks of all of `manifest`'s payments in order, once they are all done.
