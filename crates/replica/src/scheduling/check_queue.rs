@@ -207,6 +207,7 @@ mod tests {
         (0..3 * GROUP_PAYMENTS).for_each(|_| queue.push(0, bulk.clone()));
         queue.take_groups(0);
         queue.on_checked(took_ms, &bulk, &[]);
+        queue.hurry();
         let goes_on = !queue.take_groups(took_ms).is_empty();
         assert_eq!(queue.is_ready(), goes_on, "workers would spin");
         let due_ms = queue.deadline_ms().unwrap();
