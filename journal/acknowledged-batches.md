@@ -29,7 +29,7 @@ In two, over 4% of ledgers took a second ballot, where none did before. A valida
 
 **The early form gains 160 ms, and these liars did not take that back.** But it trusts a lane that it has never seen. Once it wanted a good batch first, its calm p99s were 805, 807, 803 and 787, perhaps because
 runs of 15 s still include that learning. It then failed two of the scenarios that the strict form passes: one of bug 81's, and the one that wants no withheld batch listed. It is also worse with slow disks.
-So the strict form is in. Its cost at full size is high, and that is a reason to take the early form up again.
+So the strict form is in. Its cost at full size is high, and so [another early form](early-listing.md) has followed.
 
 ## Four mends that it called for
 

@@ -7,6 +7,8 @@
 **The tests** are in `slow_slots_make_larger_ledgers.rs`. The p99 is 2.8 s at 1,000 and at 6,000 a second, and no payment is sent twice. Without the acknowledgements it is up to 6.3 and 10.4 s.
 One run on real processes, at 1,000 a second on a busy machine, had a p99 of 2.8 s and no refusal.
 
+[Rounds now allow for the lateness of earlier slots](late-slots-lengthen-rounds.md), which took the worst p99 of twelve seeds from 6.1 to 3.3 s.
+
 **Still open.** With all clients at a watcher nothing is refused, but the payments of the delay's first three seconds were all confirmed 5.4 s after it began, and the p99 is 5.2 s. Later ones take under 3.7 s.
 That was not traced. Its one seed has passed since [repair by exchange](repair-by-exchange.md), but failed with one form of that, so it is near its bound.
 

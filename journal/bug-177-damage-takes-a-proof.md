@@ -6,4 +6,4 @@ It fetched what was missing, closed 23 again without fetching it, and had no pro
 **The likely cause.** The proof is a record of its own, and `next_stranded` replays a ledger from beyond the damage without looking for that. Which record the damage hit was not confirmed, nor whether the node gets the proof again later.
 The ledger itself is right. A node that needs the proof must get it from another.
 
-**The node was not changed.** The oracle now excuses a ledger that a damaged disk had closed before the node's last start, as it already excuses ledgers and votes that damage has lost. `damage_takes_no_proof` runs that seed without the excuse, and is expected to fail.
+**The node was not changed.** The oracle now excuses a ledger that a damaged disk had closed before the node's last start, as it already excuses ledgers and votes that damage has lost. `damage_takes_no_proof` runs without the excuse, and is expected to fail. That seed no longer shows it, so the test stages the likely cause by hand, and gets the same failure.

@@ -15,9 +15,9 @@ fn crash() -> Fault {
 /// The node fetches a change with its proof. Damage then takes that proof and an earlier ledger, but not the change.
 fn replay_a_change_from_beyond_damage(world: &mut World) -> Result<(), Broken> {
     let away = world.begin(crash());
-    assert!(world.run_until(600_000, |it| !it.map_changes().is_empty())?);
-    let change = world.map_changes()[0];
-    assert!(world.run_until(600_000, |it| it.height() > change + 60)?);
+    assert!(world.run_until(600_000, |it| it.map_changes().len() > 1)?);
+    let (first, change) = (world.map_changes()[0], world.map_changes()[1]);
+    assert!(world.run_until(600_000, |it| it.height() > change + 40)?);
     world.end(away);
     world.run_for(2_000)?;
 
@@ -35,7 +35,8 @@ fn replay_a_change_from_beyond_damage(world: &mut World) -> Result<(), Broken> {
     for signature in votes.chain(seals.iter().map(|it| it.signature)) {
         world.damage_copies_of(NODE, &signature.0);
     }
-    let earlier = world.header(change - 3).value;
+    // A proved run of headers ends at a change, so what the node fetches again stops short of the second.
+    let earlier = world.header(first - 3).value;
     assert!(world.damage_copies_of(NODE, &earlier.0) > 0);
     world.end(down);
     world.run_for(20_000)
