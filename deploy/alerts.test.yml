@@ -66,12 +66,18 @@ tests:
       - { series: 'trellis_slow_disk{job="trellis", instance="well"}', values: 0x30 }
       - { series: 'trellis_sync_seconds_sum{job="trellis", instance="ailing"}', values: 0+10x30 }
       - { series: 'trellis_sync_seconds_count{job="trellis", instance="ailing"}', values: 0+100x30 }
+      - { series: 'trellis_sync_seconds_count{job="trellis", instance="stalling"}', values: 0+200x30 }
+      - { series: 'trellis_sync_seconds_bucket{le="1.6384", job="trellis", instance="stalling"}', values: 0+199x30 }
+      - { series: 'trellis_sync_seconds_bucket{le="1.6384", job="trellis", instance="well"}', values: 0+100x30 }
       - { series: 'trellis_sync_seconds_sum{job="trellis", instance="well"}', values: 0+1x30 }
       - { series: 'trellis_sync_seconds_count{job="trellis", instance="well"}', values: 0+100x30 }
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="TrellisSlowDisk", alertstate="firing"})
         eval_time: 25m
-        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }, { labels: '{instance="hung"}', value: 1 }]
+        exp_samples:
+          - { labels: '{instance="ailing"}', value: 1 }
+          - { labels: '{instance="hung"}', value: 1 }
+          - { labels: '{instance="stalling"}', value: 1 }
 
   - interval: 1m
     input_series:

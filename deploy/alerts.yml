@@ -51,11 +51,14 @@ groups:
           summary: "The node is short of processor time, or its disk is slow to read."
 
       - alert: TrellisSlowDisk
-        expr: avg_over_time(trellis_slow_disk[5m]) > 0.1 or rate(trellis_sync_seconds_sum[5m]) / rate(trellis_sync_seconds_count[5m]) > 0.05
+        expr: >-
+          avg_over_time(trellis_slow_disk[5m]) > 0.1
+          or rate(trellis_sync_seconds_sum[5m]) / rate(trellis_sync_seconds_count[5m]) > 0.05
+          or increase(trellis_sync_seconds_count[5m]) - ignoring (le) increase(trellis_sync_seconds_bucket{le=~"1[.]6.*"}[5m]) > 3
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "The node's syncs take over 50 ms on average, or so long that it keeps sending clients away. Check its disk."
+          summary: "The node's syncs take over 50 ms on average, or keep stalling for seconds. Check its disk."
 
       - alert: TrellisDroppingMessages
         expr: rate(trellis_dropped_messages_total[5m]) > 0
