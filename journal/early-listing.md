@@ -41,4 +41,5 @@ The older tests of bug 81 forge empty batches, which are never early. So only `e
 - **A leader with nothing else to list waits up to 15 ms for its checks.** The batch that woke a resting network otherwise missed its slot.
 - **A vote waits for no checks of under 256 KiB.** With early batches every vote had waited for the checker's thread, which on a full machine runs late.
 - **A leader answers for its own firm's late batch.** Calm was now so quick that a leader which held one back for 160 ms broke the bound of half as much again: 484 ms against 318. It is now 321.
-- **A lane with a bad signature gets nothing checked for a window.** Every node had checked each of a liar's batches. No figure shows this or the second change alone.
+
+Taking no batch of a lane for a window after a bad signature would save every node a liar's checks. It is in `34193daa`, and went again, since a lane that is mended must serve its clients at once.

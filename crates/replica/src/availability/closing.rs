@@ -59,7 +59,6 @@ impl Availability {
             self.late_budgets.clear();
             self.early.retain(|key, _| view.chain.is_member(key));
         }
-        (self.polluters).retain(|_, at| view.tip() < *at + view.window());
         self.neighbours.on_ledger(view);
         self.fill_window(view);
     }

@@ -66,9 +66,6 @@ pub(crate) struct Availability {
     budget: Budget,
     /// For the batches that each author says are late. It may make them up.
     late_budgets: BTreeMap<PublicKey, Budget>,
-    /// The lanes that have carried a bad signature within a window, each with our tip then. Bad ones cost ten times as
-    /// much to check, so we take only those of their batches that a proposal lists.
-    polluters: BTreeMap<PublicKey, u64>,
     /// What consensus has yet to be told.
     events: Vec<BodyEvent>,
     /// Batches whose signatures have yet to be checked, with their forwarders, and when the first came.
@@ -190,11 +187,8 @@ impl Availability {
     }
 
     pub fn on_checked(&mut self, batch: &Hash, checked: Vec<Checked>) {
-        if let Some(Held { batch, kept_at, .. }) = self.pool.held(batch) {
+        if let Some(batch) = self.pool.get(batch) {
             self.acknowledging.on_checked(batch, &checked);
-            if !checked.iter().all(Checked::is_signed) {
-                self.polluters.insert(batch.lane(), *kept_at);
-            }
         }
         self.pool.record_check(batch, checked);
         self.has_new_checks = true;

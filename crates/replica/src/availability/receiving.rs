@@ -141,8 +141,7 @@ impl Availability {
             && cx.config.restarts.allow_batch(&batch)
             && batch.is_readable_under(cx.charter().protocol)
             && (asked_for
-                || !self.polluters.contains_key(&lane)
-                    && self.has_room_for(cx, &batch)
+                || self.has_room_for(cx, &batch)
                     && cx.disk_shares().has_credit(cx, Share::Lanes, &lane));
         // From anyone but its author, an unchecked batch could use up that author's budget.
         let is_signed = |view: &View| batch.is_signed_by_its_author(view.network);

@@ -497,23 +497,3 @@ fn a_liars_debt_holds_up_neither_an_honest_leader_nor_a_quorum() {
     let junk = flooded.junk();
     assert!(flooded.votes_for(PEERS[1], &PEERS[1..2], &junk, &[]));
 }
-
-#[test]
-fn a_lane_that_has_carried_a_bad_signature_gets_no_batch_checked_for_a_window() {
-    let mut it = Holder::new();
-    let (network, lane) = (*it.node.view().network, secret(PEERS[1]));
-    let mut forged = it.node.payment(0, "bob").bytes().to_vec();
-    *forged.last_mut().unwrap() ^= 1;
-    let [first, second] = [1, 2]
-        .map(|number| Batch::sign(&network, &lane, number, Vec::new(), forged.clone()).unwrap());
-    it.hear(PEERS[1], Message::Batch(first.clone()));
-    let checked = trellis_ledger::check_batches(&network, std::slice::from_ref(&first)).remove(0);
-    it.availability.on_checked(&first.hash(), checked);
-    for ledgers in 0..=WINDOW {
-        it.hear(PEERS[1], Message::Batch(second.clone()));
-        let is_taken = it.availability.pool.get(&second.hash()).is_some();
-        assert_eq!(is_taken, ledgers == WINDOW);
-        it.node.close(Vec::new());
-        it.availability.on_ledger(&it.node.view());
-    }
-}
