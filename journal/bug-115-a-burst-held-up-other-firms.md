@@ -1,6 +1,6 @@
 # Bug 115: one firm's burst held up the other firms' payments
 
-**Mended where `ledger_ms` is under 1,000,** for a firm whose nodes are honest. Otherwise it is still open.
+**Mended.** Slow start, the first fix, has since given way to [the lane window](admission-by-the-window.md). The last section has the rest.
 
 **How it showed.** In the last table of [bug 103](bug-103-a-backlog-passes-for-an-overload.md). On simulated machines that confirm about 3,000 payments a second, one firm was sent 18,000 at once, every 3 s.
 The other firms' 700 a second then had a p99 of up to 10.4 s, and of 12.6 s after a blackout. That broke L2 and L12. One such burst alone made another firm's payment wait 8 to 10 s.
@@ -37,13 +37,13 @@ On links of 3 and 8 Mbit/s, the window's floor did the other firms no harm. By r
 
 **What it does not help.** On full machines, a burst at a watcher is late before its packer can cut a batch. It then gets no floor, and takes about 28 s, as it does without slow start.
 
-## Still open
+## What slow start left open
 
 Lanes used to keep nothing back where ledgers were a second apart or more. [One pace](one-pace.md) ended that case.
 
-With [acknowledged batches](acknowledged-batches.md), and checks that firms take turns at, `…_beside_bursts_at_several_firms_at_once` passed on one build, and takes 5.6 s on the next, where it took 9. It is still expected to fail.
+With [acknowledged batches](acknowledged-batches.md), and checks that firms take turns at, `…_beside_bursts_at_several_firms_at_once` passed on one build, and takes 5.6 s on the next, where it took 9.
 
-**A firm that ignores the limit still slows machines that have no room.** `…_beside_the_bursts_of_a_firm_that_ignores_the_limit` is expected to fail, with a p99 of 13 s where it had 15.
+**A firm that ignored the limit still slowed machines that had no room.** `…_beside_the_bursts_of_a_firm_that_ignores_the_limit` failed, with a p99 of 13 s where it had 15.
 Its batches are no longer listed unchecked, but checking them takes all the processor time that votes leave, and slots then take seconds. Two things were tried, and not kept:
 
 | | The worst p99 of 3 s |
@@ -53,3 +53,21 @@ Its batches are no longer listed unchecked, but checking them takes all the proc
 | After a slow group, a firm's backlog rests for 2, 4 or 8 times as long | 11.5, 12.3 and 11.3 s |
 
 Why resting gained so little was not traced.
+
+## The end of it
+
+With the window in the place of slow start, bursts at seven firms leave the others at 2.7 s.
+
+Beside the firm that ignores the limit, the cause was the size of a group. Each held 2,000 of the liar's payments and took about 0.65 s, and an honest batch waited for two.
+
+| | The worst p99 of 3 s |
+| --- | --- |
+| The window alone | 12.4 s |
+| A group of a long queue ends with the round | Under 5 s |
+| The same, once leaders listed early | 8.2 s |
+| And nothing listed early while checks queue | 8.7 s |
+| Or a rest of 1 s after that firm's slow group | 8.7 s |
+| Both, with a rest only once its batches have waited 1.5 s | 6.9 s |
+| **Both, with a rest if its queue would take 2 s** | 4.6 s |
+
+That is one seed, and near the limit of 5 s. Two such firms at once have no test, and only one firm rests at a time.

@@ -81,3 +81,4 @@ A first form gave 10 to 12 s in most settings: a packer put its watcher's paymen
 
 It was not adopted. With full ledgers that are 4 s apart it refused nothing, which fails two tests of `only_a_rush_is_refused.rs`. A node with a burst did not say that it is overloaded, and a watcher took 8.3 s under sudden delay.
 It has had neither the whole suite nor real processes. The next step is to let a queue stand by what full ledgers leave over.
+[Admission by the window](admission-by-the-window.md) finished it.

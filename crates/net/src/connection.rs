@@ -249,3 +249,41 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredStream<S> {
         Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_connection_is_behind_only_while_turns_leave_bytes_unread_and_reads_nothing_once_ended()
+     {
+        let connection = Arc::new(Connection::new(Arc::new(ReadLimit::new(0))));
+        connection.set_sender(Sender::Unlimited);
+        let (mut client, server) = tokio::io::duplex(3 * MAX_TURN_BYTES);
+        client
+            .write_all(&[0; 2 * MAX_TURN_BYTES + 1])
+            .await
+            .unwrap();
+        let mut stream = MeteredStream::new(server, connection.clone(), 0);
+        let mut turn = || -> io::Result<Duration> {
+            connection.begin_turn();
+            let (context, room) = (&mut Context::from_waker(Waker::noop()), &mut [0; 4_096]);
+            while Pin::new(&mut stream)
+                .poll_read(context, &mut ReadBuf::new(room))?
+                .is_ready()
+            {}
+            std::thread::sleep(Duration::from_millis(1));
+            Ok(connection.behind())
+        };
+        assert_eq!(
+            [(); 3].map(|()| turn().unwrap().is_zero()),
+            [true, false, true]
+        );
+        connection.end();
+        assert!(turn().is_err());
+    }
+}
