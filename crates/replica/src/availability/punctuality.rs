@@ -30,6 +30,8 @@ impl Punctuality {
             && batch.payment_count() > 0
             && batch.notices().is_empty()
             && view.state.lane_tip(&lane) > 0
+            // With no link, we have sent our own batches to nobody.
+            && !view.peers.linked().is_empty()
             && !self.late.contains(&lane)
     }
 
