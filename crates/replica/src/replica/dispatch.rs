@@ -354,6 +354,10 @@ impl Replica {
         else {
             return Ok(());
         };
+        // A node that trails hears of its peers' tips only once a second, and would find nobody to ask for the bodies.
+        if self.recovery.is_trailing() {
+            self.shared.peers_mut().reached(&from, last.sequence);
+        }
         self.seals.collect_proof_of(last.sequence);
         self.on_seals(&from, &last, seals)?;
         self.prove_headers();
