@@ -60,10 +60,12 @@ fn one_liar_that_watches_the_timers_cannot_halt_the_network() {
 fn the_same_liar_does_hold_slots_open_and_leave_nodes_locked() {
     let mut carried_over = 0;
     for (need, firms) in NETWORKS {
-        let (calm_ms, _) = attack(0, need, firms, false);
+        let calm_ms = |seed| attack(seed, need, firms, false).0;
         let attacks = Vec::from_iter((0..6).map(|seed| attack(seed, need, firms, true)));
         assert!(
-            attacks.iter().any(|it| it.0 > calm_ms + 400),
+            (0..)
+                .zip(&attacks)
+                .any(|(seed, it)| it.0 > calm_ms(seed) + 400),
             "{need} of {firms}"
         );
         carried_over += attacks.iter().filter(|it| it.1).count();
