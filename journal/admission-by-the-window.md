@@ -46,7 +46,7 @@ The second row lacks the mends for watchers and for shunned nodes, below. The la
 - **That an average would react in time.** Little's law shrinks the allowance only by the ratio of the target to the wait, and ledgers were 0.7 s apart. The machines stayed full for 15 s.
 - **That a small backlog is no overload.** Its clients then waited 5 s with no word, took the node for dead, and all went to the one watcher.
 - **That whatever a standing queue has made late should go into the backlog.** On thin links the window swings, and new payments went there too: 6.6 to 8.0 s, from 15 s after a shortage. With only a queue of three windows going there,
-  and the backlog held to half the window, it was 2.2 to 2.9 s.
+  and the backlog held to half the window, it was 2.2 to 2.9 s. On a later build one seed of six took 6.2 s, probably at a node that lagged while the backlog kept links full. So the backlog now gets two fifths.
 - **That a queue which shrinks may stay ahead of new payments.** After ten times the capacity it took 20 s to do so.
 - **That a lane which takes no new payments has none to make way for.** It may be refusing them. That gave 2.7 s.
 - **That full ledgers should close the window.** Their tests refused nothing. A plain bound on what is pending does it: at 1.5 times a firm's share too little was refused, and at 1.3 enough.

@@ -54,7 +54,7 @@ pub(super) const CREDIT_PERCENT: u64 = 66;
 /// ...or this share, if the lane has lately been late.
 pub(super) const LEAST_CREDIT_PERCENT: u64 = 12;
 /// It fills no more than this share of the window, so that new payments still arrive in time.
-pub(super) const BACKLOG_WINDOW_PERCENT: u64 = 50;
+pub(super) const BACKLOG_WINDOW_PERCENT: u64 = 40;
 /// While less than this is under way, it needs neither credit nor room.
 pub(super) const TRICKLE_BYTES: u64 = 8 << 10;
 
