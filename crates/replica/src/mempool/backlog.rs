@@ -53,7 +53,7 @@ impl Mempool {
             // Processors and links have room, so the backlog does not add to whatever made it slow.
             _ if !cx.is_busy() => PROMPT_CREDIT_PERCENT,
             Origin::Backlog => 0,
-            Origin::Client | Origin::Handoff => CREDIT_PERCENT,
+            Origin::Client | Origin::Watcher | Origin::OtherFirm => CREDIT_PERCENT,
         };
         entry.payment.bytes().len() as u64 * percent / 100
     }

@@ -27,7 +27,9 @@ pub(super) enum Location {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Origin {
     Client,
-    Handoff,
+    /// A watcher of our own firm.
+    Watcher,
+    OtherFirm,
     Backlog,
 }
 

@@ -78,11 +78,11 @@ impl Mempool {
             .window
             .is_swamped(view.now, self.pending.waiting_bytes());
         if is_swamped {
-            // A watcher has a backlog of its own, and its window waits for what it has handed us.
+            // Our watcher has a backlog of its own, and its window waits for what it has handed us.
             let may_wait = |id: &Hash| {
                 self.pending
                     .get(id)
-                    .is_none_or(|it| it.origin != Origin::Handoff)
+                    .is_none_or(|it| it.origin != Origin::Watcher)
             };
             for id in self.lane.take_out(may_wait) {
                 self.put_in_backlog(view, id);

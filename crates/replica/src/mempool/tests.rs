@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use trellis_ledger::{Amendment, Batch, Hash, JunkRules, PublicKey, Rejection, Signature};
 
 use super::Mempool;
-use super::Origin::{Backlog, Client};
+use super::Origin::{Backlog, Client, OtherFirm, Watcher};
 use super::limits::{LOST_MS, LOST_WINDOWS, PACING_BURST_MS};
 use crate::common::progress::Pace;
 use crate::context::Share;
@@ -325,4 +325,30 @@ fn a_retry_leaves_the_backlog_long_before_it_expires() {
     (it.mempool).take_on(&it.node.view(), it.node.checked(&newer), newer, Client);
     it.mempool.step_backlog(&it.node.view());
     assert_eq!(it.cut().unwrap().payment_count(), 2);
+}
+
+#[test]
+fn another_firms_handoffs_keep_no_place_in_a_swamped_lane_that_our_clients_lose() {
+    let goes_to_the_backlog = |origin| {
+        let mut it = WithPending::new();
+        it.close(Vec::new());
+        it.mempool.window.fit_to_machine(16, false, 1);
+        let wide = Vec::from_iter((1..40).map(|input| it.node.split(input, 200)));
+        for payment in &wide {
+            (it.mempool).take_on(
+                &it.node.view(),
+                it.node.checked(payment),
+                payment.clone(),
+                origin,
+            );
+        }
+        it.node.wait(3_000);
+        it.mempool.last_new_ms = it.node.view().now.steady_ms;
+        it.mempool.step_overload(&it.node.view());
+        it.mempool.pending.backlog_bytes() > wide[0].bytes().len() as u64
+    };
+    assert_eq!(
+        [Client, OtherFirm, Watcher].map(goes_to_the_backlog),
+        [true, true, false]
+    );
 }

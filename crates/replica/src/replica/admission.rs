@@ -75,7 +75,8 @@ impl Replica {
         let origin = match submitter {
             Submitter::Client(Try::First) => Origin::Client,
             Submitter::Client(Try::Again) => Origin::Backlog,
-            Submitter::Watcher | Submitter::OtherFirm => Origin::Handoff,
+            Submitter::Watcher => Origin::Watcher,
+            Submitter::OtherFirm => Origin::OtherFirm,
         };
         self.mempool.take_on(view, checked, payment, origin);
         Ok(Answer::Pending)
