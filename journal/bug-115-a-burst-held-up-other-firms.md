@@ -71,3 +71,6 @@ Beside the firm that ignores the limit, the cause was the size of a group. Each 
 | **Both, with a rest if its queue would take 2 s** | 4.6 s |
 
 That is one seed, and near the limit of 5 s. Two such firms at once have no test, and only one firm rests at a time.
+
+**The rest at first opened a way to stall all ledgers,** which was found by reading. A liar could get a small batch decided that waited behind megabytes of its own junk, and the rests then made that wait about 26 s.
+Nothing took forgotten batches out of the queue either, so it could grow without bound. Now a decided ledger's batches go first, and the pool's sweep drops their checks too. Both have unit tests, and no scenario in the simulator.

@@ -1,6 +1,7 @@
 //! Checks the signatures and reads the inputs of each batch, off the replica's thread and below it in priority.
 //! [`CheckQueue`] decides what is checked when.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Instant;
@@ -66,6 +67,14 @@ impl Checker {
 
     pub fn follow(&self, roster: Arc<Roster>) {
         self.shared.change(|checks| checks.follow(roster));
+    }
+
+    pub fn check_first(&self, batches: &BTreeSet<Hash>) {
+        self.shared.change(|checks| checks.check_first(batches));
+    }
+
+    pub fn drop_checks(&self, batches: &BTreeSet<Hash>) {
+        self.shared.change(|checks| drop(checks.take_out(batches)));
     }
 
     pub fn hurry(&self) {

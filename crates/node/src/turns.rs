@@ -198,6 +198,8 @@ impl Turns {
                 Effect::Send { to, message } => self.links.table.send(to, message),
                 Effect::Check(batch) => self.checker.check(batch),
                 Effect::HurryChecks => self.checker.hurry(),
+                Effect::CheckFirst(batches) => self.checker.check_first(&batches),
+                Effect::DropChecks(batches) => self.checker.drop_checks(&batches),
                 Effect::Prepare(fetched) => self.preparer.prepare(fetched),
                 Effect::CheckSafety(check) => self.safety_checker.check(check),
                 Effect::Serve { to, request } => self.history_server.serve(to, request),

@@ -3,8 +3,9 @@
 use trellis_ledger::{Batch, Checked, Hash, Proposal};
 
 use super::Availability;
+use super::pool::fresh;
 use crate::Effect;
-use crate::context::{Context, View};
+use crate::context::Context;
 
 /// All that applying the decided value needs.
 pub(crate) struct Decided {
@@ -23,6 +24,8 @@ impl Availability {
         let body = open.bodies.get(value).filter(|it| it.valid == Some(true))?;
         let Some(checked) = self.pool.checks(cx.state, &body.proposal.manifest) else {
             if !std::mem::replace(&mut open.checks_hurried, true) {
+                let listed = fresh(cx.state, &body.proposal.manifest).copied();
+                cx.emit(Effect::CheckFirst(listed.collect()));
                 cx.emit(Effect::HurryChecks);
             }
             return None;
@@ -36,8 +39,12 @@ impl Availability {
     }
 
     /// Moves the window past a new tip, and drops the batches that it has used up.
-    pub fn on_ledger(&mut self, view: &View) {
-        self.pool.sweep(view.state);
+    pub fn on_ledger(&mut self, cx: &mut Context) {
+        let unchecked = self.pool.sweep(cx.state);
+        if !unchecked.is_empty() {
+            cx.emit(Effect::DropChecks(unchecked));
+        }
+        let view = &**cx;
         self.slots.pop_first();
         // A batch that is stale now needs no check.
         self.has_new_checks = true;

@@ -5,7 +5,7 @@ use super::Availability;
 use super::limits::{DRAINED_MS, LATE_MS, MAX_FETCH_WAIT_MS};
 use crate::common::bodies::{BodyEvent, Want};
 use crate::test_node::{ALL_FIVE, PEERS, TestNode, WINDOW, key, network_file, secret};
-use crate::{HistoryRequest, Message, Outline};
+use crate::{Effect, HistoryRequest, Message, Outline};
 
 /// Availability at the genesis.
 struct Holder {
@@ -65,6 +65,24 @@ impl Holder {
 }
 
 #[test]
+fn a_decided_body_is_checked_first_and_a_forgotten_batch_not_at_all() {
+    let mut it = Holder::new();
+    let batch = it.batch(0);
+    let (proposal, only) = (it.proposal(&batch), [batch.hash()].into());
+    let value = proposal.value.hash();
+    it.hear(PEERS[1], Message::Batch(batch.clone()));
+    it.hear(PEERS[0], Message::Proposal(proposal));
+    assert!(it.want(value));
+    it.availability.decided_body(&mut it.node.cx(), &value);
+    let is_first = |effect: &Effect| matches!(effect, Effect::CheckFirst(it) if *it == only);
+    assert!(it.node.effects().iter().any(is_first));
+    it.node.close(vec![batch]);
+    it.availability.on_ledger(&mut it.node.cx());
+    let is_dropped = |effect: &Effect| matches!(effect, Effect::DropChecks(it) if *it == only);
+    assert!(it.node.effects().iter().any(is_dropped));
+}
+
+#[test]
 fn a_missing_batch_is_fetched_and_its_body_is_not_available_until_it_will_be_on_disk() {
     let mut it = Holder::new();
     let batch = it.batch(0);
@@ -94,7 +112,7 @@ fn a_leader_cannot_push_out_a_proposal_that_the_log_holds_for_a_slot_past_the_wi
     it.availability = Availability::new(&mut it.node.cx(), Vec::new(), vec![logged]);
     it.hear(PEERS[0], Message::Proposal(later));
     it.node.close(Vec::new());
-    it.availability.on_ledger(&it.node.view());
+    it.availability.on_ledger(&mut it.node.cx());
     assert!(it.availability.body(slot, &value).is_some());
 }
 
@@ -263,7 +281,7 @@ fn our_own_batch_goes_to_every_peer_and_leaves_the_pool_with_its_ledger() {
         .unwrap();
     assert_eq!(it.node.sent().pop().unwrap().to.len(), PEERS.len());
     it.node.close(vec![batch]);
-    it.availability.on_ledger(&it.node.view());
+    it.availability.on_ledger(&mut it.node.cx());
     assert_eq!(it.availability.pool.bytes(), 0);
 }
 
@@ -409,7 +427,7 @@ impl Flooded {
     fn close(&mut self, batches: Vec<Batch>) {
         self.it.node.wait(50);
         self.it.node.close(batches);
-        self.it.availability.on_ledger(&self.it.node.view());
+        self.it.availability.on_ledger(&mut self.it.node.cx());
     }
 
     /// The liar leads every slot for five seconds. Returns in how many we voted for its junk.

@@ -195,6 +195,8 @@ fn may_outrun_the_disk(me: &PublicKey, effect: &Effect) -> bool {
             effect,
             Effect::Check(_)
                 | Effect::HurryChecks
+                | Effect::CheckFirst(_)
+                | Effect::DropChecks(_)
                 | Effect::Prepare(_)
                 | Effect::CheckSafety(_)
                 | Effect::Recall(_)

@@ -1,5 +1,6 @@
 //! What goes into a replica, and what comes out.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use trellis_ledger::trust::Roster;
@@ -57,6 +58,10 @@ pub enum Effect {
     Check(Batch),
     /// A ledger is about to need every batch that is still unchecked.
     HurryChecks,
+    /// A decided ledger waits for these batches, so their checks go before all others.
+    CheckFirst(BTreeSet<Hash>),
+    /// We no longer hold these batches, so their checks need no answer.
+    DropChecks(BTreeSet<Hash>),
     /// Call [`Fetched::prepare`] if a core is free. It needs no answer, and may be left undone.
     Prepare(Weak<Fetched>),
     /// Run this on its tier's own worker, below live work in priority. Each must be answered by an [`Input::SafetyChecked`].

@@ -7,11 +7,11 @@
 //!
 //! One bad signature makes its whole group cost about three times as much. So lanes that have carried one are checked apart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{Batch, Checked, PublicKey};
+use trellis_ledger::{Batch, Checked, Hash, PublicKey};
 
 use super::round_robin::{Debts, Firm, RoundRobin};
 
@@ -33,6 +33,8 @@ const SUSPICION_MS: u64 = 3_600_000;
 pub struct CheckQueue {
     roster: Option<Arc<Roster>>,
     batches: RoundRobin<Batch>,
+    /// Those that a decided ledger waits for. They are not among `batches` or `payments`.
+    first: Vec<Batch>,
     debts: Debts,
     payments: usize,
     /// When the first of `batches` will have waited long enough.
@@ -66,13 +68,42 @@ impl CheckQueue {
         self.is_hurried = !self.batches.is_empty();
     }
 
+    /// For [`crate::Effect::CheckFirst`]. Otherwise a liar could hold up every ledger, with a batch that waits behind its own junk.
+    pub fn check_first(&mut self, batches: &BTreeSet<Hash>) {
+        // A short queue is checked all at once.
+        if self.is_long() || self.resting.is_some() {
+            let first = self.take_out(batches);
+            self.first.extend(first);
+        }
+    }
+
+    /// For [`crate::Effect::DropChecks`].
+    pub fn take_out(&mut self, batches: &BTreeSet<Hash>) -> Vec<Batch> {
+        let taken = self.batches.extract(|it| batches.contains(&it.hash()));
+        self.payments -= taken.iter().map(Batch::payment_count).sum::<usize>();
+        self.stand_down_if_empty();
+        taken
+    }
+
+    fn stand_down_if_empty(&mut self) {
+        if self.batches.is_empty() {
+            (self.due_ms, self.is_hurried, self.resting) = (None, false, None);
+        }
+    }
+
+    fn is_long(&self) -> bool {
+        self.payments >= 2 * GROUP_PAYMENTS
+    }
+
     /// When to call [`CheckQueue::hurry`] if nothing else does.
     pub fn deadline_ms(&self) -> Option<u64> {
         self.due_ms.filter(|_| !self.is_hurried)
     }
 
     pub fn is_ready(&self) -> bool {
-        self.payments >= GROUP_PAYMENTS && self.resting.is_none() || self.is_hurried
+        self.payments >= GROUP_PAYMENTS && self.resting.is_none()
+            || self.is_hurried
+            || !self.first.is_empty()
     }
 
     /// What one worker should check next, group by group, if the queue is ready. Of a long queue that is a round or a few, and about one
@@ -80,9 +111,18 @@ impl CheckQueue {
     /// since a ledger seldom waits for them.
     pub fn take_groups(&mut self, now_ms: u64) -> Vec<Vec<Batch>> {
         self.resting.take_if(|(_, until_ms)| *until_ms <= now_ms);
-        let (is_ready, is_long) = (self.is_ready(), self.payments >= 2 * GROUP_PAYMENTS);
+        let (is_ready, is_long) = (self.is_ready(), self.is_long());
         (self.suspects).retain(|_, since_ms| now_ms < *since_ms + SUSPICION_MS);
-        let (mut groups, mut payments) = ([Vec::new(), Vec::new()], 0);
+        let (mut taken, mut payments) = (Vec::new(), 0);
+        if !self.first.is_empty() {
+            while payments < GROUP_PAYMENTS
+                && let Some(batch) = self.first.pop()
+            {
+                payments += batch.payment_count();
+                taken.push(batch);
+            }
+            return self.apart_from_suspects(taken);
+        }
         let mut may_begin_rounds = true;
         while is_ready
             && !(is_long && payments >= GROUP_PAYMENTS)
@@ -93,24 +133,29 @@ impl CheckQueue {
             let firm = self.firm_of(&batch);
             may_begin_rounds =
                 payments < GROUP_PAYMENTS / 2 && self.batches.firms().any(|it| it == firm);
-            groups[usize::from(self.suspects.contains_key(&batch.lane()))].push(batch);
+            taken.push(batch);
         }
         self.payments -= payments;
-        let mut firms = groups.iter().flatten().map(|it| self.firm_of(it));
+        let mut firms = taken.iter().map(|it| self.firm_of(it));
         let alone = firms
             .next()
             .filter(|first| is_long && firms.all(|it| it == *first));
         let allowed_ms = LONGEST_QUEUE_MS * payments as u64 / self.payments.max(1) as u64;
         self.alone = alone.map(|firm| (firm, now_ms + allowed_ms.max(SLOW_GROUP_MS)));
-        if self.batches.is_empty() {
-            (self.due_ms, self.is_hurried, self.resting) = (None, false, None);
-        } else if let Some((_, until_ms)) = self.resting
+        self.stand_down_if_empty();
+        if let Some((_, until_ms)) = self.resting
             && is_ready
             && !self.has_work()
         {
             (self.due_ms, self.is_hurried) = (Some(until_ms), false);
         }
-        Vec::from_iter(groups.into_iter().filter(|it| !it.is_empty()))
+        self.apart_from_suspects(taken)
+    }
+
+    fn apart_from_suspects(&self, batches: Vec<Batch>) -> Vec<Vec<Batch>> {
+        let (suspects, others) = (batches.into_iter())
+            .partition::<Vec<_>, _>(|it| self.suspects.contains_key(&it.lane()));
+        Vec::from_iter([others, suspects].into_iter().filter(|it| !it.is_empty()))
     }
 
     fn firm_of(&self, batch: &Batch) -> Firm {
@@ -157,7 +202,7 @@ impl CheckQueue {
 
 #[cfg(test)]
 mod tests {
-    use trellis_ledger::{Hash, Output, PaymentBuilder, SecretKey, check_batches};
+    use trellis_ledger::{Output, PaymentBuilder, SecretKey, check_batches};
 
     use super::*;
 
@@ -224,6 +269,22 @@ mod tests {
     #[test]
     fn a_firm_rests_only_if_its_checks_would_take_seconds() {
         assert_eq!([300, 500].map(goes_on), [true, false]);
+    }
+
+    #[test]
+    fn neither_its_firms_junk_nor_a_rest_holds_back_a_decided_batch() {
+        let (mut queue, junk, decided) =
+            (CheckQueue::default(), batch(1, 1, false), batch(1, 2, true));
+        (0..9 * GROUP_PAYMENTS).for_each(|_| queue.push(0, junk.clone()));
+        queue.push(0, decided.clone());
+        queue.take_groups(0);
+        queue.on_checked(500, &junk, &[]);
+        assert!(!queue.is_ready(), "the firm rests");
+        queue.check_first(&[decided.hash()].into());
+        assert_eq!(numbers(queue.take_groups(500)), [[2]]);
+
+        queue.take_out(&[junk.hash()].into());
+        assert_eq!((queue.payments, queue.deadline_ms()), (0, None));
     }
 
     /// How many good payments shared a group with a bad one, and so were checked again.

@@ -68,6 +68,21 @@ impl<T> RoundRobin<T> {
         items
     }
 
+    /// Takes out the items that are wanted. The rest keep their turns.
+    pub fn extract(&mut self, is_wanted: impl Fn(&T) -> bool) -> Vec<T> {
+        let mut items = Vec::new();
+        self.0.retain_mut(|(_, nodes)| {
+            nodes.retain_mut(|(_, queue)| {
+                let wanted: VecDeque<T>;
+                (wanted, *queue) = queue.drain(..).partition(&is_wanted);
+                items.extend(wanted);
+                !queue.is_empty()
+            });
+            !nodes.is_empty()
+        });
+        items
+    }
+
     pub fn firms(&self) -> impl Iterator<Item = Firm> {
         self.0.iter().map(|it| it.0)
     }

@@ -302,6 +302,9 @@ impl World {
                 .iter()
                 .for_each(|it| it.prepare(&self.chain.network)),
             Effect::HurryChecks => self.events.add(done_ms, Event::Check(incarnation)),
+            // A hurry follows, and wakes the checker.
+            Effect::CheckFirst(batches) => self.running(at).checks.check_first(&batches),
+            Effect::DropChecks(batches) => drop(self.running(at).checks.take_out(&batches)),
             Effect::Serve { to, request } => self.events.add(
                 done_ms,
                 Event::Serve {

@@ -3,7 +3,7 @@
 
 mod fair_share;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{Batch, BatchRef, Checked, Hash, PublicKey, State, check_authors};
 
@@ -18,7 +18,7 @@ pub(super) fn weight(batch: &Batch) -> u64 {
 }
 
 /// The hashes of those of `manifest`'s batches that the next ledger would take.
-fn fresh<'a>(state: &State, manifest: &'a [BatchRef]) -> impl Iterator<Item = &'a Hash> {
+pub(super) fn fresh<'a>(state: &State, manifest: &'a [BatchRef]) -> impl Iterator<Item = &'a Hash> {
     manifest
         .iter()
         .filter(|entry| state.is_fresh(entry))
@@ -294,8 +294,11 @@ impl Pool {
     }
 
     /// Drops the batches that the tip's ledger has made stale, and what has waited longer than the log would remember it.
-    pub fn sweep(&mut self, state: &State) {
-        for (_, gone) in self.held.extract_if(.., |_, held| !held.is_current(state)) {
+    /// Returns those of them that were still unchecked.
+    pub fn sweep(&mut self, state: &State) -> BTreeSet<Hash> {
+        let mut unchecked = BTreeSet::new();
+        for (hash, gone) in self.held.extract_if(.., |_, held| !held.is_current(state)) {
+            unchecked.extend(gone.checked.is_none().then_some(hash));
             let (lane, size) = (gone.batch.lane(), weight(&gone.batch));
             self.lane_bytes
                 .entry(lane)
@@ -306,5 +309,6 @@ impl Pool {
         for held in self.held.values_mut() {
             held.listed_in.take_if(|slot| *slot <= state.tip().sequence);
         }
+        unchecked
     }
 }
