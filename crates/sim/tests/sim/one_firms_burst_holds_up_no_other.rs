@@ -144,8 +144,20 @@ fn other_firms_are_prompt_beside_bursts_that_follow_a_blackout() {
     let blackout = run.world.begin(crash(everyone, Aftermath::Synced));
     run.pass(15_000);
     run.world.end(blackout);
+    let ended_ms = run.world.now_ms();
+    let held_up = |run: &Run| {
+        (run.others.waiting_since_ms())
+            .filter(|ms| *ms < ended_ms)
+            .count()
+    };
     run.pass(3_000);
+    let backlog = held_up(&run);
     run.assert_others_are_prompt_beside_bursts();
+    let left = held_up(&run);
+    assert!(
+        left < backlog / 2,
+        "the bursts starve retries: {left} of {backlog} are left"
+    );
 }
 
 /// An overloaded node's API lets its clients go after 4.4 s.
