@@ -1,7 +1,7 @@
 # Admission by the window
 
 The sequel to [one rule for overload](one-rule-for-overload.md), and to the attempt at the end of [one scheduler](one-scheduler.md#what-was-tried-in-the-place-of-the-admission-controller).
-It mends bugs [147](bug-147-new-payments-wait-behind-a-backlog.md), [115](bug-115-a-burst-held-up-other-firms.md) and [175](bug-175-176-watchers-handoffs.md).
+It eases [bug 147](bug-147-new-payments-wait-behind-a-backlog.md), and mends bugs [115](bug-115-a-burst-held-up-other-firms.md) and [175](bug-175-176-watchers-handoffs.md).
 
 ## The problem
 
@@ -71,8 +71,28 @@ within 0.9 s. It was their API's thread that fell behind, by 8 s, and the queue 
 Quick refusals were weighed and not built: at 6,000 payments a second such a node has 18 µs for each check. So it ends the connection (`api/head_of_line.rs`). The cost is that all of that
 connection's requests break, and a client with only one node must send them again.
 
+## On real processes
+
+One run each at `af8cd877`, with fresh seeds, side by side on 32 cores of an EPYC whose host was not quite quiet. No run broke a promise. In the overloads the 15 nodes shared 3 cores,
+on which they confirmed up to 13,300 payments a second. The figures from before are those of [one scheduler](one-scheduler.md#on-real-processes).
+
+| | Before | Now | Target |
+| --- | --- | --- | --- |
+| `overload-threefold.toml`: confirmed a second meanwhile | 9,050 to 9,448 | 9,135 | 12,000 |
+| Its p99 from 5 s after | 2.5 to 3.0 s | 3.2 s | 2 s |
+| `overload-tenfold.toml`: confirmed a second meanwhile | Never finished | 2,960 | 12,000 |
+| Its p99 from 5 s after | | 3.6 s | 2 s |
+| `status-checks.toml` with two validators starved, at 1,000 and 6,000 a second | 5.1 s at 6,000 | 0.87 s; 0.95 s | 3 s |
+
+**So real nodes miss the targets that the simulator meets, and threefold is no better than it was.** The backlogs drained at over 9,000 a second, which beside the refusals probably kept the cores full.
+A smaller `PROMPT_CREDIT_PERCENT` is the next thing to try. In the rush, the first three seconds confirmed 2,000, 4,000 and 7,000, and later ones about 11,000. At ten times, refusing probably takes most of the cores. Neither was traced.
+
+The seed picks the starved validators. With the workload's own, which picks two busy ones, the p99 went from 5.2 to 2.0 s on a busy machine.
+
 ## What is left
 
+- On `meridian.toml` at 6,000 a second, 32 cores refused 2,068 payments in one calm run. With a third to a half of those cores taken away, it confirmed 445 and 1,683 a second, where `5c0b2fb9` confirmed 2,027 to 5,386.
+  That build also lists early, so the cause is not known. The loss of a busy node's longer patience is one suspect.
 - A node that is short of processor time, in a network where payments take over 0.9 s, drains its backlog at two thirds of its new payments' rate. With few new payments that is slow, until half of each payment's life is over.
 - The window waits for all voters but `safety_margin` firms. In an overload one node was seen 7 s behind, and its clients waited that much longer.
 - The window counts bytes, where slow start counted signatures.
