@@ -52,9 +52,11 @@ impl Punctuality {
             }
         }
         self.late = self.penalties.ends_after(tip).map(|it| *it.0).collect();
-        // Voters do not acknowledge what an earlier slot has listed.
+        // Voters do not acknowledge what an earlier slot has listed. Another batch of the same number is no excuse.
+        let taken = view.chain.last_ledgers().take(1).flat_map(|it| &it.batches);
+        let taken = BTreeSet::from_iter(taken.map(Batch::hash));
         for early in self.unproved.values_mut() {
-            early.retain(|it| !view.state.is_stale(&it.lane(), it.number()));
+            early.retain(|it| !taken.contains(&it.hash()));
         }
     }
 }

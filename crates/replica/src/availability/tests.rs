@@ -2,7 +2,8 @@ use trellis_ledger::{Batch, BatchRef, Hash, MAX_BATCH_BYTES, Proposal};
 use trellis_quorum::NodeSet;
 
 use super::Availability;
-use super::limits::{DRAINED_MS, LATE_MS, MAX_FETCH_WAIT_MS};
+use super::limits::{DRAINED_MS, LATE_MS, MAX_FETCH_WAIT_MS, MOST_UNCHECKED_BYTES};
+use super::pool::Held;
 use crate::common::bodies::{BodyEvent, Want};
 use crate::test_node::{ALL_FIVE, PEERS, TestNode, WINDOW, key, network_file, secret};
 use crate::{Effect, HistoryRequest, Message, Outline};
@@ -48,6 +49,11 @@ impl Holder {
 
     /// Takes a turn in which all peers have voted for `value` in slot 1. Returns whether its body became available.
     fn want(&mut self, value: Hash) -> bool {
+        let events = self.events_of_wanting(value);
+        (events.iter()).any(|it| matches!(it, BodyEvent::Available { .. }))
+    }
+
+    fn events_of_wanting(&mut self, value: Hash) -> Vec<BodyEvent> {
         let cx = &mut self.node.cx();
         let want = Want {
             slot: 1,
@@ -57,10 +63,7 @@ impl Holder {
         };
         self.availability.forget_missing(cx);
         self.availability.gather(cx, &[want], false).unwrap();
-        let events = self.availability.take_events(cx);
-        events
-            .iter()
-            .any(|it| matches!(it, BodyEvent::Available { .. }))
+        self.availability.take_events(cx)
     }
 }
 
@@ -514,4 +517,54 @@ fn a_liars_debt_holds_up_neither_an_honest_leader_nor_a_quorum() {
     flooded.close(junk);
     let junk = flooded.junk();
     assert!(flooded.votes_for(PEERS[1], &PEERS[1..2], &junk, &[]));
+}
+
+/// An earlier slot takes a batch while we have listed it early, or its twin of the same number. Nobody acknowledges either.
+#[test]
+fn a_firm_is_late_with_an_early_batch_unless_an_earlier_slot_took_that_very_one() {
+    for is_twin in [false, true] {
+        let mut it = Holder::new();
+        let (network, lane) = (*it.node.view().network, secret(PEERS[1]));
+        let [taken, twin] = [0, 1].map(|input| {
+            let payment = it.node.payment(input, "bob").bytes().to_vec();
+            Batch::sign(&network, &lane, 1, Vec::new(), payment).unwrap()
+        });
+        let listed = if is_twin { &twin } else { &taken };
+        (it.availability.punctuality).on_listed(2, vec![listed.clone()]);
+        for batches in [vec![taken], Vec::new()] {
+            it.node.close(batches);
+            it.availability.on_ledger(&mut it.node.cx());
+        }
+        let sound = Held {
+            checked: Some(Vec::new()),
+            authentic: Some(true),
+            ..Held::new(twin, 2)
+        };
+        let is_punctual = it.availability.punctuality.allows(&it.node.view(), &sound);
+        assert_eq!(is_punctual, !is_twin);
+    }
+}
+
+#[test]
+fn a_vote_waits_for_the_checks_of_a_large_body_but_not_of_a_small_one() {
+    for count in [1, 3] {
+        let mut it = Holder::new();
+        let (network, lane) = (*it.node.view().network, secret(PEERS[1]));
+        let payment = it.node.payment(0, "bob").bytes().to_vec();
+        let payments = payment.repeat(MOST_UNCHECKED_BYTES / 2 / payment.len());
+        let mut manifest = Vec::new();
+        for number in 1..=count {
+            let batch = Batch::sign(&network, &lane, number, Vec::new(), payments.clone()).unwrap();
+            manifest.extend(it.node.view().state.refer_to(&batch));
+            it.hear(PEERS[1], Message::Batch(batch));
+        }
+        let (slot, now) = (it.node.view().state.slot(1), it.node.view().now);
+        let proposal = Proposal::sign(&secret(PEERS[0]), slot, now.wall_ms, manifest);
+        let value = proposal.value.hash();
+        it.hear(PEERS[0], Message::Proposal(proposal));
+        let events = it.events_of_wanting(value);
+        assert!((events.iter()).any(|it| matches!(it, BodyEvent::Available { .. })));
+        let may_vote = (events.iter()).any(|it| matches!(it, BodyEvent::Checked { .. }));
+        assert_eq!(may_vote, count == 1);
+    }
 }

@@ -50,7 +50,8 @@ impl Consensus {
         }
     }
 
-    /// Whether the first slot's leader was late with its nomination, its own firm's batches or its vote to commit. No other firm can cause that.
+    /// Whether the first slot's leader was late with its nomination, its own firm's batches or its vote to commit.
+    /// A lying forwarder can delay such a batch too, but for one group only, and until that asks its neighbours.
     fn has_dawdled(&self, view: &View) -> bool {
         let (open, slack_ms) = (self.first(), self.congestion.step_ms(view) / 2);
         let one_way_ms = view.peers.one_way_ms(&view.key_of(open.leader()));
