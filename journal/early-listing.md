@@ -43,3 +43,26 @@ The older tests of bug 81 forge empty batches, which are never early. So only `e
 - **A leader answers for its own firm's late batch.** Calm was now so quick that a leader which held one back for 160 ms broke the bound of half as much again: 484 ms against 318. It is now 321.
 
 Taking no batch of a lane for a window after a bad signature would save every node a liar's checks. It is in `34193daa`, and went again, since a lane that is mended must serve its clients at once.
+
+A reader found that a liar could escape the penalty, by giving the leader a twin of a batch that an earlier slot took. Early batches are now forgotten by hash, and not by number.
+
+## On real processes
+
+**The gain has not been shown at full size.** These are all the runs of `meridian.toml` at 6,000 a second, on 32 cores with `--wallets 0.05`. None had a violation.
+`e45d6b54` still has the admission controller, and its votes wait for every check.
+
+| Commit | Workload, `--time` | Seed | p99 of each phase with a quorum, s |
+| --- | --- | --- | --- |
+| `e45d6b54` | `peak`, 0.05 | 4300 | 4.09, with 13% second ballots and 1,213 refusals |
+| | `peak-liars`, 0.35 | 27376 | 3.71, 6.70, 14.05, 25.21 |
+| | `peak-rebuilds`, 0.6 | 31195 | 2.81, 3.47, 2.01, 5.01 |
+| | `peak-flood-rebuilds`, 0.6 | 10565 | 2.63, 2.94, 5.96, 3.31 |
+| | `peak-blackout`, 1 | 22592 | 3.00, 4.97, 5.88, and void, since the load fell behind |
+| | `peak-cuts`, 0.7 | 32171 | 5.50, 5.44, 5.32 |
+| `af8cd877` | `peak`, 0.05 | 25648 | 3.19, with a median of 1.08, no second ballot and 2,068 refusals |
+
+The last was one of three pairs in turn with `5c0b2fb9`. In the other five runs the host withheld a third to half of the processor time, so they are no measure of calm.
+But `5c0b2fb9` then confirmed 2,027, 4,750 and 5,386 a second, and `af8cd877` only 445 and 1,683. Its slots took 12 and 16 s in place of 1.5, and its syncs 360 and 125 ms. That was not traced.
+
+The machine is nearly full when calm, so slots are 300 to 400 ms apart, and the slowest payments that were traced had mostly waited in their lane's queue. A profile of the replica's thread is flat: no function has over 2.1% of all samples.
+The next things to try are a lane window that is more patient on busy machines, and fewer wake-ups of the writer and the checker.
