@@ -2,10 +2,11 @@ use trellis_ledger::{Amendment, Batch, BatchRef, Ceilings, Hash, MAX_BATCH_BYTES
 use trellis_quorum::NodeSet;
 
 use super::Availability;
-use super::limits::{DRAINED_MS, LATE_MS, MAX_FETCH_WAIT_MS};
+use super::limits::{DRAINED_MS, LATE_MS, MAX_FETCH_WAIT_MS, MOST_UNCHECKED_BYTES};
+use super::pool::Held;
 use crate::common::bodies::{BodyEvent, Want};
 use crate::test_node::{ALL_FIVE, PEERS, TestNode, WINDOW, key, network_file, secret};
-use crate::{HistoryRequest, Message, Outline};
+use crate::{Effect, HistoryRequest, Message, Outline};
 
 /// Availability at the genesis.
 struct Holder {
@@ -48,6 +49,11 @@ impl Holder {
 
     /// Takes a turn in which all peers have voted for `value` in slot 1. Returns whether its body became available.
     fn want(&mut self, value: Hash) -> bool {
+        let events = self.events_of_wanting(value);
+        (events.iter()).any(|it| matches!(it, BodyEvent::Available { .. }))
+    }
+
+    fn events_of_wanting(&mut self, value: Hash) -> Vec<BodyEvent> {
         let cx = &mut self.node.cx();
         let want = Want {
             slot: 1,
@@ -57,11 +63,26 @@ impl Holder {
         };
         self.availability.forget_missing(cx);
         self.availability.gather(cx, &[want], false).unwrap();
-        let events = self.availability.take_events(cx);
-        events
-            .iter()
-            .any(|it| matches!(it, BodyEvent::Available { .. }))
+        self.availability.take_events(cx)
     }
+}
+
+#[test]
+fn a_decided_body_is_checked_first_and_a_forgotten_batch_not_at_all() {
+    let mut it = Holder::new();
+    let batch = it.batch(0);
+    let (proposal, only) = (it.proposal(&batch), [batch.hash()].into());
+    let value = proposal.value.hash();
+    it.hear(PEERS[1], Message::Batch(batch.clone()));
+    it.hear(PEERS[0], Message::Proposal(proposal));
+    assert!(it.want(value));
+    it.availability.decided_body(&mut it.node.cx(), &value);
+    let is_first = |effect: &Effect| matches!(effect, Effect::CheckFirst(it) if *it == only);
+    assert!(it.node.effects().iter().any(is_first));
+    it.node.close(vec![batch]);
+    it.availability.on_ledger(&mut it.node.cx());
+    let is_dropped = |effect: &Effect| matches!(effect, Effect::DropChecks(it) if *it == only);
+    assert!(it.node.effects().iter().any(is_dropped));
 }
 
 #[test]
@@ -94,7 +115,7 @@ fn a_leader_cannot_push_out_a_proposal_that_the_log_holds_for_a_slot_past_the_wi
     it.availability = Availability::new(&mut it.node.cx(), Vec::new(), vec![logged]);
     it.hear(PEERS[0], Message::Proposal(later));
     it.node.close(Vec::new());
-    it.availability.on_ledger(&it.node.view());
+    it.availability.on_ledger(&mut it.node.cx());
     assert!(it.availability.body(slot, &value).is_some());
 }
 
@@ -263,7 +284,7 @@ fn our_own_batch_goes_to_every_peer_and_leaves_the_pool_with_its_ledger() {
         .unwrap();
     assert_eq!(it.node.sent().pop().unwrap().to.len(), PEERS.len());
     it.node.close(vec![batch]);
-    it.availability.on_ledger(&it.node.view());
+    it.availability.on_ledger(&mut it.node.cx());
     assert_eq!(it.availability.pool.bytes(), 0);
 }
 
@@ -420,7 +441,7 @@ impl Flooded {
     fn close(&mut self, batches: Vec<Batch>) {
         self.it.node.wait(50);
         self.it.node.close(batches);
-        self.it.availability.on_ledger(&self.it.node.view());
+        self.it.availability.on_ledger(&mut self.it.node.cx());
     }
 
     /// The liar leads every slot for five seconds. Returns in how many we voted for its junk.
@@ -538,4 +559,54 @@ fn a_large_liars_debt_does_not_hold_up_a_small_honest_leader() {
     while lead(PEERS[0]) {}
     // Together these are one ceiling of the liar's, which a single ledger could hold.
     assert_eq!([PEERS[1]; 8].map(lead), [true; 8]);
+}
+
+/// An earlier slot takes a batch while we have listed it early, or its twin of the same number. Nobody acknowledges either.
+#[test]
+fn a_firm_is_late_with_an_early_batch_unless_an_earlier_slot_took_that_very_one() {
+    for is_twin in [false, true] {
+        let mut it = Holder::new();
+        let (network, lane) = (*it.node.view().network, secret(PEERS[1]));
+        let [taken, twin] = [0, 1].map(|input| {
+            let payment = it.node.payment(input, "bob").bytes().to_vec();
+            Batch::sign(&network, &lane, 1, Vec::new(), payment).unwrap()
+        });
+        let listed = if is_twin { &twin } else { &taken };
+        (it.availability.punctuality).on_listed(2, vec![listed.clone()]);
+        for batches in [vec![taken], Vec::new()] {
+            it.node.close(batches);
+            it.availability.on_ledger(&mut it.node.cx());
+        }
+        let sound = Held {
+            checked: Some(Vec::new()),
+            authentic: Some(true),
+            ..Held::new(twin, 2)
+        };
+        let is_punctual = it.availability.punctuality.allows(&it.node.view(), &sound);
+        assert_eq!(is_punctual, !is_twin);
+    }
+}
+
+#[test]
+fn a_vote_waits_for_the_checks_of_a_large_body_but_not_of_a_small_one() {
+    for count in [1, 3] {
+        let mut it = Holder::new();
+        let (network, lane) = (*it.node.view().network, secret(PEERS[1]));
+        let payment = it.node.payment(0, "bob").bytes().to_vec();
+        let payments = payment.repeat(MOST_UNCHECKED_BYTES / 2 / payment.len());
+        let mut manifest = Vec::new();
+        for number in 1..=count {
+            let batch = Batch::sign(&network, &lane, number, Vec::new(), payments.clone()).unwrap();
+            manifest.extend(it.node.view().state.refer_to(&batch));
+            it.hear(PEERS[1], Message::Batch(batch));
+        }
+        let (slot, now) = (it.node.view().state.slot(1), it.node.view().now);
+        let proposal = Proposal::sign(&secret(PEERS[0]), slot, now.wall_ms, manifest);
+        let value = proposal.value.hash();
+        it.hear(PEERS[0], Message::Proposal(proposal));
+        let events = it.events_of_wanting(value);
+        assert!((events.iter()).any(|it| matches!(it, BodyEvent::Available { .. })));
+        let may_vote = (events.iter()).any(|it| matches!(it, BodyEvent::Checked { .. }));
+        assert_eq!(may_vote, count == 1);
+    }
 }

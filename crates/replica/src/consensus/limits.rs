@@ -14,8 +14,6 @@ pub(super) const FIRST_LATENCY_MS: u64 = 600;
 pub(super) const LATENCY_SAMPLES: usize = 9;
 /// Whatever the safety margin, the failed rounds of so few firms say more about them than about the network.
 pub(super) const FEW_FIRMS: u32 = 2;
-/// A slot that comes to this round suggests that the step is too short. One failed round is more likely its leader's fault.
-pub(super) const HARD_WON_ROUND: u32 = 3;
 /// A signer pays nothing to have its statements passed on in rounds up to this one.
 pub(super) const LAST_FREE_ROUND: u32 = 16;
 
@@ -23,12 +21,6 @@ pub(super) const LAST_FREE_ROUND: u32 = 16;
 pub(super) const OUTAGE_FACTOR: u64 = 3;
 /// How often the round trip to our nearest slice is worked out anew. Pings come as often while a peer seems late.
 pub(super) const SLICE_MEASURE_MS: u64 = 100;
-/// Writes that take no longer than this seldom wait for each other.
-pub(super) const QUICK_WRITE_MS: u64 = 50;
-/// While rounds have failed in this many open slots...
-pub(super) const FAILING_SLOTS: usize = 3;
-/// ...a voter pings the others this often.
-pub(super) const FAILING_PING_MS: u64 = 500;
 /// How long a round may outlast its steps while it waits for slow nodes that it needs. It is bounded because
 /// votes may have been lost, and a new round sends new ones.
 pub(super) const OVERTIME_MS: u64 = 2_000;
@@ -40,6 +32,8 @@ pub(super) const MIN_INTERVAL_MS: u64 = 30;
 pub(super) const MAX_INTERVAL_MS: u64 = 4_000;
 /// What a voter is taken to need to check a batch and acknowledge it.
 pub(super) const ACKNOWLEDGING_MS: u64 = 30;
+/// A leader with nothing else to list waits this long for the checks of new batches.
+pub(super) const LAST_CHECKS_MS: u64 = 15;
 /// A proposal that has reached us is taken to have been made no longer ago than this, whatever its close time says.
 pub(super) const MAX_PROPOSAL_AGE_MS: u64 = 1_000;
 /// The lateness of ticks is averaged over about this many...

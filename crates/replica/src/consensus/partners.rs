@@ -20,6 +20,8 @@ pub(super) struct Partners {
     routes: BTreeMap<PublicKey, Route>,
     /// Those who have brought news since the last exchange.
     bringers: BTreeSet<PublicKey>,
+    /// Whose words each partner of the last exchange was asked to carry.
+    carrying: BTreeMap<NodeId, NodeSet>,
     /// Those who have had their turn in this rotation.
     asked: NodeSet,
     /// Those who have said, since the last exchange, that they hear a node which we may not.
@@ -31,6 +33,10 @@ impl Partners {
         let (at_ms, at_tip) = (view.now.steady_ms, view.tip());
         self.bringers.insert(by);
         self.routes.insert(author, Route { by, at_ms, at_tip });
+    }
+
+    pub fn on_asked(&mut self, carrying: BTreeMap<NodeId, NodeSet>) {
+        self.carrying = carrying;
     }
 
     pub fn on_offer(&mut self, partner: NodeId) {
@@ -71,28 +77,40 @@ impl Partners {
                 kept.entry(node).or_default();
             }
         }
+        // Copies of what we hear anyway are never news.
+        for (partner, authors) in std::mem::take(&mut self.carrying) {
+            if !authors.is_subset(&unheard) && view.peers.linked().contains(partner) {
+                kept.entry(partner).or_default();
+            }
+        }
         kept
     }
 
     /// The next two of the `candidates`, of different firms. The first has made an offer if any has, and otherwise is one
     /// whom we `need`, since those are sent the votes that we lack. The second may be anyone, so every path gets its turn.
+    ///
+    /// The first may always be of one firm. So when the others have all had their turn, one of its colleagues is asked as well.
     pub fn rotate(&mut self, cx: &mut Context, candidates: NodeSet, needed: NodeSet) -> NodeSet {
-        let (mut left, mut chosen) = (candidates, NodeSet::EMPTY);
-        let offers = std::mem::take(&mut self.offers);
-        for circles in [&[offers, needed, candidates][..], &[candidates]] {
-            let Some(circle) = circles.iter().find(|it| it.meets(&left)) else {
-                break;
-            };
-            let circle = *circle & left;
-            if circle.is_subset(&self.asked) {
-                self.asked = self.asked - circle;
-            }
-            if let Some(node) = cx.rng.pick(&Vec::from_iter((circle - self.asked).iter())) {
-                self.asked.insert(node);
-                chosen.insert(node);
-                left = left - cx.roster().nodes_of(cx.roster().firm_index(node));
-            }
+        let circles = [std::mem::take(&mut self.offers), needed].map(|it| it & candidates);
+        let circle = circles.into_iter().find(|it| !it.is_empty());
+        let Some(first) = self.next_of(cx, circle.unwrap_or(candidates)) else {
+            return NodeSet::EMPTY;
+        };
+        let others = candidates - cx.roster().nodes_of(cx.roster().firm_index(first));
+        let colleague = match others.is_subset(&self.asked) {
+            true => (cx.rng).pick(&Vec::from_iter((candidates - others).without(first).iter())),
+            false => None,
+        };
+        let chosen = [Some(first), self.next_of(cx, others), colleague];
+        chosen.into_iter().flatten().collect()
+    }
+
+    fn next_of(&mut self, cx: &mut Context, circle: NodeSet) -> Option<NodeId> {
+        if circle.is_subset(&self.asked) {
+            self.asked = self.asked - circle;
         }
-        chosen
+        let node = cx.rng.pick(&Vec::from_iter((circle - self.asked).iter()))?;
+        self.asked.insert(node);
+        Some(node)
     }
 }

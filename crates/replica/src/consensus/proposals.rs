@@ -4,6 +4,7 @@ use trellis_ledger::{Advice, Hash, Value};
 use trellis_scp::QUICK_ROUNDS;
 
 use super::Consensus;
+use super::limits::LAST_CHECKS_MS;
 use super::open_slot::OpenSlot;
 use super::pacing::proposed_ms;
 use crate::chain::LAST_WINDOWS;
@@ -85,12 +86,19 @@ impl Consensus {
                     });
                 }
             }
-            BodyEvent::Available { slot, hash } => {
+            BodyEvent::Available {
+                slot,
+                hash,
+                supplied_ms,
+            } => {
                 if let Some(open) = self.find_mut(slot)
                     && let Some(it) = open.proposals.get_mut(&hash)
                 {
                     if open.scp.nominated().is_some() {
                         open.prepared_ms = view.now.steady_ms;
+                    }
+                    if it.value.proposer == view.key_of(open.scp.leader_of(1)) {
+                        open.supplied_ms = supplied_ms;
                     }
                     it.is_available = true;
                     it.has_right_outcome |= !view.may_change_map_in(slot)
@@ -148,6 +156,11 @@ impl Consensus {
                     true => view.chain.clock().cautious_ms(view.now),
                     false => view.chain.clock().now_ms(view.now),
                 },
+                early_after_ms: match self.congestion.are_links_full() {
+                    true => u64::MAX,
+                    false => (view.now.steady_ms).saturating_sub(self.congestion.latency_ms()),
+                },
+                latest_ms: open.schedule.due_ms + LAST_CHECKS_MS,
                 // A voter that has come by a snapshot may lack that header, so later rounds do without.
                 earlier_outcome: (view.earlier_outcome(slot)).filter(|_| open.scp.round() == 1),
                 advice: Advice {

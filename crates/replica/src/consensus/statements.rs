@@ -8,8 +8,7 @@ use trellis_scp::{Certificate, Kind, Output, Phase, QUICK_ROUNDS, Timing, Value}
 
 use super::Consensus;
 use super::host::Host;
-use super::limits::LAST_FREE_ROUND;
-use super::limits::{HARD_WON_ROUND, OUTAGE_FACTOR, OVERTIME_MS};
+use super::limits::{LAST_FREE_ROUND, OVERTIME_MS};
 use super::open_slot::begin_scp;
 use crate::common::seal_book::SealBook;
 use crate::context::writes::MAX_LEDGERS;
@@ -240,11 +239,24 @@ impl Consensus {
         self.find(slot)?.scp.deadline(&self.timing(view, slot))
     }
 
+    /// If earlier slots are late although their leaders did their part, the network has slowed, and what `slot` waits for will be
+    /// as late. It counts twice, so that the deadline recedes for as long as that lasts.
+    fn common_delay_ms(&self, view: &View, slot: u64) -> u64 {
+        let mut earlier = self.slots.iter().take(self.index(slot));
+        let oldest = earlier.find(|it| {
+            it.nominated_ms.is_some() && it.scp.requested() == 1 && it.scp.externalized().is_none()
+        });
+        let usual_ms = oldest.map_or(u64::MAX, |it| {
+            it.schedule.due_ms + self.congestion.latency_ms()
+        });
+        (2 * view.now.steady_ms.saturating_sub(usual_ms)).min(OVERTIME_MS)
+    }
+
     pub(super) fn timing(&self, view: &View, slot: u64) -> Timing {
         let open = self.slot(slot);
         let (schedule, step_ms) = (
             &open.schedule,
-            self.congestion.step_ms(view) * self.exchange.hops(),
+            self.congestion.step_ms(view) * self.exchange.hops() + self.common_delay_ms(view, slot),
         );
         let start_ms =
             Some(schedule.due_ms).filter(|_| !schedule.is_resting && !schedule.is_held_back(view));
@@ -300,10 +312,6 @@ impl Consensus {
                 self.congestion.on_decided(sample_ms.min(longest_ms));
             } else {
                 self.congestion.measure_links(cx);
-            }
-            if round >= HARD_WON_ROUND {
-                // That round may itself have sat out a partition.
-                (self.congestion).on_hard_won(round_ms.min(OUTAGE_FACTOR * longest_ms));
             }
             let since_ms = start_ms.saturating_sub(self.congestion.step_ms(cx));
             self.heard_since_ms = self.heard_since_ms.max(since_ms).max(1);

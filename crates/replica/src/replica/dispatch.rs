@@ -4,7 +4,7 @@ use trellis_ledger::{Header, PublicKey, Seal};
 use trellis_quorum::MAX_NODES;
 
 use super::Replica;
-use crate::admission::Submitter;
+use super::admission::Submitter;
 use crate::context::{Class, Cost, OVERDUE_MS};
 use crate::jobs::recall::ledgers_named_by;
 use crate::recovery::{Records, later_changes_of_keys};
@@ -184,7 +184,6 @@ impl Replica {
                     self.admit(payment, checked, submitter)?;
                 }
             }
-            Message::Overload(report) => self.admission.on_report(cx, from, report),
             Message::Edit(signed) => {
                 if cx.membership.packs_for(&from) {
                     // The watcher sends it again if it is lost here.
@@ -355,6 +354,10 @@ impl Replica {
         else {
             return Ok(());
         };
+        // A node that trails hears of its peers' tips only once a second, and would find nobody to ask for the bodies.
+        if self.recovery.is_trailing() {
+            self.shared.peers_mut().reached(&from, last.sequence);
+        }
         self.seals.collect_proof_of(last.sequence);
         self.on_seals(&from, &last, seals)?;
         self.prove_headers();

@@ -35,7 +35,6 @@ impl Replica {
             };
             self.close(decided)?;
         }
-        self.step_admission();
         self.step_liveness()?;
         self.step_lane()?;
         self.step_governance()?;
@@ -442,17 +441,6 @@ impl Replica {
         }
     }
 
-    fn step_admission(&mut self) {
-        let cx = &mut self.shared.context();
-        if self.admission.is_sample_due(cx) {
-            let (checked, unchecked) = self.availability.take_check_load();
-            // What waits before we serve is from our log or from catching up, and says nothing of how fast payments come.
-            let unchecked = unchecked * u64::from(self.recovery.is_serving(cx));
-            self.admission
-                .sample(cx, checked, unchecked, self.consensus.pace());
-        }
-    }
-
     fn step_liveness(&mut self) -> Result<(), Halt> {
         let carried_to = self.shared.context().carried_to();
         let view = &self.shared.view();
@@ -493,7 +481,8 @@ impl Replica {
     fn step_lane(&mut self) -> Result<(), Halt> {
         let cx = &mut self.shared.context();
         self.availability.step(cx)?;
-        let forecast = || self.consensus.forecast();
+        let view = **cx;
+        let forecast = || self.consensus.forecast(&view);
         let cuts = self.mempool.step(
             cx,
             self.liveness.is_stalled(),

@@ -7,17 +7,23 @@
 //!
 //! One bad signature makes its whole group cost about three times as much. So lanes that have carried one are checked apart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{Batch, Checked, PublicKey};
+use trellis_ledger::{Batch, Checked, Hash, PublicKey};
 
 use super::round_robin::{Debts, Firm, RoundRobin};
 
 const GROUP_PAYMENTS: usize = 1_536;
 /// What each firm may have checked in a round.
 const QUANTUM_SIGNATURES: u64 = 128;
+/// No honest lane's window lets more checks queue than take this long.
+const LONGEST_QUEUE_MS: u64 = 2_000;
+/// A group that is quicker than this shows no shortage of processors.
+const SLOW_GROUP_MS: u64 = 100;
+/// After a slow group, a firm with a longer queue is passed over for this long. Votes need the time.
+const REST_MS: u64 = 1_000;
 const MAX_WAIT_MS: u64 = 500;
 /// How long a lane is checked apart after a bad signature. It costs little, so a liar is not let back in soon.
 const SUSPICION_MS: u64 = 3_600_000;
@@ -27,12 +33,18 @@ const SUSPICION_MS: u64 = 3_600_000;
 pub struct CheckQueue {
     roster: Option<Arc<Roster>>,
     batches: RoundRobin<Batch>,
+    /// Those that a decided ledger waits for. They are not among `batches` or `payments`.
+    first: Vec<Batch>,
     debts: Debts,
     payments: usize,
     /// When the first of `batches` will have waited long enough.
     due_ms: Option<u64>,
     /// Until the queue is next empty, groups are checked however small they are.
     is_hurried: bool,
+    /// The firm that had the last group of a long queue to itself, and the time by which that group is overdue.
+    alone: Option<(Firm, u64)>,
+    /// A firm whose batches are passed over, and until when.
+    resting: Option<(Firm, u64)>,
     /// The lanes that have carried a bad signature, and when they last did.
     suspects: BTreeMap<PublicKey, u64>,
 }
@@ -46,7 +58,7 @@ impl CheckQueue {
     /// For [`crate::Effect::Check`].
     pub fn push(&mut self, now_ms: u64, batch: Batch) {
         self.payments += batch.payment_count();
-        let firm = Firm::of(self.roster.as_deref(), &batch.lane());
+        let firm = self.firm_of(&batch);
         self.batches.push(firm, batch.lane(), batch);
         self.due_ms.get_or_insert(now_ms + MAX_WAIT_MS);
     }
@@ -56,54 +68,132 @@ impl CheckQueue {
         self.is_hurried = !self.batches.is_empty();
     }
 
+    /// For [`crate::Effect::CheckFirst`]. Otherwise a liar could hold up every ledger, with a batch that waits behind its own junk.
+    pub fn check_first(&mut self, batches: &BTreeSet<Hash>) {
+        // A short queue is checked all at once.
+        if self.is_long() || self.resting.is_some() {
+            let first = self.take_out(batches);
+            self.first.extend(first);
+        }
+    }
+
+    /// For [`crate::Effect::DropChecks`].
+    pub fn take_out(&mut self, batches: &BTreeSet<Hash>) -> Vec<Batch> {
+        let taken = self.batches.extract(|it| batches.contains(&it.hash()));
+        self.payments -= taken.iter().map(Batch::payment_count).sum::<usize>();
+        self.stand_down_if_empty();
+        taken
+    }
+
+    fn stand_down_if_empty(&mut self) {
+        if self.batches.is_empty() {
+            (self.due_ms, self.is_hurried, self.resting) = (None, false, None);
+        }
+    }
+
+    fn is_long(&self) -> bool {
+        self.payments >= 2 * GROUP_PAYMENTS
+    }
+
     /// When to call [`CheckQueue::hurry`] if nothing else does.
     pub fn deadline_ms(&self) -> Option<u64> {
         self.due_ms.filter(|_| !self.is_hurried)
     }
 
     pub fn is_ready(&self) -> bool {
-        self.payments >= GROUP_PAYMENTS || self.is_hurried
+        self.payments >= GROUP_PAYMENTS && self.resting.is_none()
+            || self.is_hurried
+            || !self.first.is_empty()
     }
 
-    /// What one worker should check next, group by group, if the queue is ready. That is about one group's worth, so that other
-    /// cores get the rest, or everything if less would be left. Suspects come last, since a ledger seldom waits for them.
+    /// What one worker should check next, group by group, if the queue is ready. Of a long queue that is a round or a few, and about one
+    /// group's worth at most, so that other cores get the rest and a batch that comes meanwhile waits little. Suspects come last,
+    /// since a ledger seldom waits for them.
     pub fn take_groups(&mut self, now_ms: u64) -> Vec<Vec<Batch>> {
-        let wanted = match self.payments {
-            _ if !self.is_ready() => 0,
-            payments if payments < 2 * GROUP_PAYMENTS => usize::MAX,
-            _ => GROUP_PAYMENTS,
-        };
+        self.resting.take_if(|(_, until_ms)| *until_ms <= now_ms);
+        let (is_ready, is_long) = (self.is_ready(), self.is_long());
         (self.suspects).retain(|_, since_ms| now_ms < *since_ms + SUSPICION_MS);
-        let (mut groups, mut payments) = ([Vec::new(), Vec::new()], 0);
-        while payments < wanted
-            && let Some(batch) = self.pop()
+        let (mut taken, mut payments) = (Vec::new(), 0);
+        if !self.first.is_empty() {
+            while payments < GROUP_PAYMENTS
+                && let Some(batch) = self.first.pop()
+            {
+                payments += batch.payment_count();
+                taken.push(batch);
+            }
+            return self.apart_from_suspects(taken);
+        }
+        let mut may_begin_rounds = true;
+        while is_ready
+            && !(is_long && payments >= GROUP_PAYMENTS)
+            && let Some(batch) = self.pop(!is_long || may_begin_rounds)
         {
             payments += batch.payment_count();
-            groups[usize::from(self.suspects.contains_key(&batch.lane()))].push(batch);
+            // A long queue of small batches must not cost more for each signature, or a node that lags would never catch up.
+            let firm = self.firm_of(&batch);
+            may_begin_rounds =
+                payments < GROUP_PAYMENTS / 2 && self.batches.firms().any(|it| it == firm);
+            taken.push(batch);
         }
         self.payments -= payments;
-        if self.batches.is_empty() {
-            (self.due_ms, self.is_hurried) = (None, false);
+        let mut firms = taken.iter().map(|it| self.firm_of(it));
+        let alone = firms
+            .next()
+            .filter(|first| is_long && firms.all(|it| it == *first));
+        let allowed_ms = LONGEST_QUEUE_MS * payments as u64 / self.payments.max(1) as u64;
+        self.alone = alone.map(|firm| (firm, now_ms + allowed_ms.max(SLOW_GROUP_MS)));
+        self.stand_down_if_empty();
+        if let Some((_, until_ms)) = self.resting
+            && is_ready
+            && !self.has_work()
+        {
+            (self.due_ms, self.is_hurried) = (Some(until_ms), false);
         }
-        Vec::from_iter(groups.into_iter().filter(|it| !it.is_empty()))
+        self.apart_from_suspects(taken)
     }
 
-    fn pop(&mut self) -> Option<Batch> {
-        while !self.batches.is_empty() {
+    fn apart_from_suspects(&self, batches: Vec<Batch>) -> Vec<Vec<Batch>> {
+        let (suspects, others) = (batches.into_iter())
+            .partition::<Vec<_>, _>(|it| self.suspects.contains_key(&it.lane()));
+        Vec::from_iter([others, suspects].into_iter().filter(|it| !it.is_empty()))
+    }
+
+    fn firm_of(&self, batch: &Batch) -> Firm {
+        Firm::of(self.roster.as_deref(), &batch.lane())
+    }
+
+    fn has_work(&self) -> bool {
+        self.batches
+            .firms()
+            .any(|firm| self.resting.is_none_or(|it| it.0 != firm))
+    }
+
+    fn pop(&mut self, may_begin_rounds: bool) -> Option<Batch> {
+        let resting = self.resting.map(|it| it.0);
+        while self.has_work() {
             if let Some((firm, batch)) = self
                 .batches
-                .pop(|it, _| self.debts.of(it) < QUANTUM_SIGNATURES)
+                .pop(|it, _| Some(it) != resting && self.debts.of(it) < QUANTUM_SIGNATURES)
             {
                 self.debts
                     .charge(firm, batch.payments().map(|it| it.weight()).sum());
                 return Some(batch);
             }
             self.debts.grant(QUANTUM_SIGNATURES);
+            if !may_begin_rounds {
+                break;
+            }
         }
         None
     }
 
     pub fn on_checked(&mut self, now_ms: u64, batch: &Batch, checked: &[Checked]) {
+        let firm = self.firm_of(batch);
+        if let Some((_, overdue_ms)) = self.alone.take_if(|it| it.0 == firm)
+            && now_ms >= overdue_ms
+        {
+            self.resting = Some((firm, now_ms + REST_MS));
+        }
         if !checked.iter().all(Checked::is_signed) {
             self.suspects.insert(batch.lane(), now_ms);
         }
@@ -112,7 +202,7 @@ impl CheckQueue {
 
 #[cfg(test)]
 mod tests {
-    use trellis_ledger::{Hash, Output, PaymentBuilder, SecretKey, check_batches};
+    use trellis_ledger::{Output, PaymentBuilder, SecretKey, check_batches};
 
     use super::*;
 
@@ -159,6 +249,42 @@ mod tests {
         (0..3 * GROUP_PAYMENTS).for_each(|_| queue.push(0, bulk.clone()));
         queue.push(0, batch(2, 2, true));
         assert!(numbers(queue.take_groups(0))[0].contains(&2));
+    }
+
+    /// Whether a firm's queue of six groups is served at once after one that took `took_ms`.
+    fn goes_on(took_ms: u64) -> bool {
+        let (mut queue, bulk) = (CheckQueue::default(), batch(1, 1, true));
+        (0..3 * GROUP_PAYMENTS).for_each(|_| queue.push(0, bulk.clone()));
+        queue.take_groups(0);
+        queue.on_checked(took_ms, &bulk, &[]);
+        queue.hurry();
+        let goes_on = !queue.take_groups(took_ms).is_empty();
+        assert_eq!(queue.is_ready(), goes_on, "workers would spin");
+        let due_ms = queue.deadline_ms().unwrap_or(took_ms);
+        queue.hurry();
+        assert!(!queue.take_groups(due_ms).is_empty());
+        goes_on
+    }
+
+    #[test]
+    fn a_firm_rests_only_if_its_checks_would_take_seconds() {
+        assert_eq!([300, 500].map(goes_on), [true, false]);
+    }
+
+    #[test]
+    fn neither_its_firms_junk_nor_a_rest_holds_back_a_decided_batch() {
+        let (mut queue, junk, decided) =
+            (CheckQueue::default(), batch(1, 1, false), batch(1, 2, true));
+        (0..9 * GROUP_PAYMENTS).for_each(|_| queue.push(0, junk.clone()));
+        queue.push(0, decided.clone());
+        queue.take_groups(0);
+        queue.on_checked(500, &junk, &[]);
+        assert!(!queue.is_ready(), "the firm rests");
+        queue.check_first(&[decided.hash()].into());
+        assert_eq!(numbers(queue.take_groups(500)), [[2]]);
+
+        queue.take_out(&[junk.hash()].into());
+        assert_eq!((queue.payments, queue.deadline_ms()), (0, None));
     }
 
     /// How many good payments shared a group with a bad one, and so were checked again.

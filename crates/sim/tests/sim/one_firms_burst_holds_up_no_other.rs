@@ -144,8 +144,20 @@ fn other_firms_are_prompt_beside_bursts_that_follow_a_blackout() {
     let blackout = run.world.begin(crash(everyone, Aftermath::Synced));
     run.pass(15_000);
     run.world.end(blackout);
+    let ended_ms = run.world.now_ms();
+    let held_up = |run: &Run| {
+        (run.others.waiting_since_ms())
+            .filter(|ms| *ms < ended_ms)
+            .count()
+    };
     run.pass(3_000);
+    let backlog = held_up(&run);
     run.assert_others_are_prompt_beside_bursts();
+    let left = held_up(&run);
+    assert!(
+        left < backlog / 2,
+        "the bursts starve retries: {left} of {backlog} are left"
+    );
 }
 
 /// An overloaded node's API lets its clients go after 4.4 s.
@@ -211,7 +223,6 @@ fn other_firms_are_prompt_beside_bursts_with_one_slot_at_a_time() {
 }
 
 #[test]
-#[should_panic(expected = "the p99s were")] // Expected to fail: bug 115.
 fn other_firms_are_prompt_beside_the_bursts_of_a_firm_that_ignores_the_limit() {
     let mut run = start(FIRM_OF_ONE);
     run.ignores_limit = true;
@@ -221,7 +232,6 @@ fn other_firms_are_prompt_beside_the_bursts_of_a_firm_that_ignores_the_limit() {
 
 /// Each burst is shared out among the last seven firms, which have one validator each.
 #[test]
-#[should_panic(expected = "the p99s were")] // Expected to fail: bug 115.
 fn other_firms_are_prompt_beside_bursts_at_several_firms_at_once() {
     let mut run = start(FIRM_OF_ONE);
     let (first, machines) = (run.firm[0], run.world.machine_count());

@@ -3,7 +3,7 @@
 
 mod fair_share;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{Batch, BatchRef, Checked, Hash, PublicKey, State, check_authors};
 
@@ -18,7 +18,7 @@ pub(super) fn weight(batch: &Batch) -> u64 {
 }
 
 /// The hashes of those of `manifest`'s batches that the next ledger would take.
-fn fresh<'a>(state: &State, manifest: &'a [BatchRef]) -> impl Iterator<Item = &'a Hash> {
+pub(super) fn fresh<'a>(state: &State, manifest: &'a [BatchRef]) -> impl Iterator<Item = &'a Hash> {
     manifest
         .iter()
         .filter(|entry| state.is_fresh(entry))
@@ -152,8 +152,6 @@ pub(super) struct Pool {
     /// The weight of each lane's batches, and of all.
     lane_bytes: BTreeMap<PublicKey, u64>,
     bytes: u64,
-    /// The bytes that were checked of each lane since they were last asked for.
-    checked_bytes: BTreeMap<PublicKey, u64>,
     /// How many batches it has ever taken in.
     arrivals: u64,
 }
@@ -195,8 +193,11 @@ impl Pool {
         Lookup { held, missing }
     }
 
-    pub fn has_checked(&self, state: &State, manifest: &[BatchRef]) -> bool {
-        fresh(state, manifest).all(|it| self.held.get(it).is_some_and(|it| it.checked.is_some()))
+    /// Of a manifest whose batches we hold.
+    pub fn unchecked_bytes(&self, state: &State, manifest: &[BatchRef]) -> usize {
+        let held = fresh(state, manifest).filter_map(|it| self.held.get(it));
+        let unchecked = held.filter(|it| it.checked.is_none());
+        unchecked.map(|it| it.batch.size()).sum()
     }
 
     /// The checks of all of `manifest`'s payments in order, once they are all done.
@@ -215,14 +216,14 @@ impl Pool {
             .map(|held| &held.batch)
     }
 
-    pub fn bytes_of(&self, lane: &PublicKey) -> u64 {
-        self.lane_bytes.get(lane).copied().unwrap_or(0)
+    /// When the oldest batch arrived that has yet to be checked.
+    pub fn unchecked_since_ms(&self) -> Option<u64> {
+        let unchecked = self.held.values().filter(|held| held.checked.is_none());
+        unchecked.map(|held| held.arrived_ms).min()
     }
 
-    /// Of the batches whose checks are under way, or waiting their turn.
-    pub fn unchecked_bytes(&self) -> u64 {
-        let unchecked = self.held.values().filter(|held| held.checked.is_none());
-        unchecked.map(|held| held.batch.size() as u64).sum()
+    pub fn bytes_of(&self, lane: &PublicKey) -> u64 {
+        self.lane_bytes.get(lane).copied().unwrap_or(0)
     }
 
     /// While this stays the same, a search of the pool finds nothing new. In a stall the pool is large and turns are
@@ -240,15 +241,16 @@ impl Pool {
     }
 
     pub fn insert(&mut self, held: Held) {
-        if held.checked.is_some() {
-            *self.checked_bytes.entry(held.batch.lane()).or_default() += held.batch.size() as u64;
-        }
         let (lane, size) = (held.batch.lane(), weight(&held.batch));
         if self.held.insert(held.batch.hash(), held).is_none() {
             *self.lane_bytes.entry(lane).or_default() += size;
             self.bytes += size;
             self.arrivals += 1;
         }
+    }
+
+    pub fn held(&self, hash: &Hash) -> Option<&Held> {
+        self.held.get(hash)
     }
 
     pub fn held_mut(&mut self, hash: &Hash) -> Option<&mut Held> {
@@ -260,7 +262,6 @@ impl Pool {
             return;
         };
         held.has_bad_payment = !checked.iter().all(Checked::is_signed);
-        *self.checked_bytes.entry(held.batch.lane()).or_default() += held.batch.size() as u64;
         held.checked = Some(checked);
     }
 
@@ -292,13 +293,12 @@ impl Pool {
         })
     }
 
-    pub fn take_checked_bytes(&mut self) -> BTreeMap<PublicKey, u64> {
-        std::mem::take(&mut self.checked_bytes)
-    }
-
     /// Drops the batches that the tip's ledger has made stale, and what has waited longer than the log would remember it.
-    pub fn sweep(&mut self, state: &State) {
-        for (_, gone) in self.held.extract_if(.., |_, held| !held.is_current(state)) {
+    /// Returns those of them that were still unchecked.
+    pub fn sweep(&mut self, state: &State) -> BTreeSet<Hash> {
+        let mut unchecked = BTreeSet::new();
+        for (hash, gone) in self.held.extract_if(.., |_, held| !held.is_current(state)) {
+            unchecked.extend(gone.checked.is_none().then_some(hash));
             let (lane, size) = (gone.batch.lane(), weight(&gone.batch));
             self.lane_bytes
                 .entry(lane)
@@ -309,5 +309,6 @@ impl Pool {
         for held in self.held.values_mut() {
             held.listed_in.take_if(|slot| *slot <= state.tip().sequence);
         }
+        unchecked
     }
 }
