@@ -50,7 +50,7 @@ Twins made it harder than it looked. Each of these was found on paper, and is te
 | Orders in bulk | At 12,000 a second the gateway took 2.3 cores, against 3.3 in two runs without. That run also had one payer |
 | One layer of middleware, where there were four | Not timed alone. Each copied all those inside it for every request, and with allocation that was about a quarter of the gateway's profile |
 | Phone numbers hold up no posting | Not timed alone. At first every reader of one excluded postings, so look-ups, the writer and posting waited for each other's round trips |
-| Fetching beside the writer | No gain at 4,200 a second on a machine with a load of 100: a p99 of 1.82 s against 1.74. It is meant for the ceiling, which has not been measured since |
+| Fetching beside the writer | Not shown. In turn, at 12,000 a second in bulk with 50,000 customers, the p99 was 1.79, 4.47 and 1.20 s with it, and 4.09, 1.77 and 1.47 s without. That was on 13 Xeon cores, at a machine load of up to 67 |
 | 64 customers at once in `reconcile`, where there were 8 | None on six busy cores: 16 s for 100,000, before and after. Each takes a key derivation and a request to a node |
 | Reading a save's index pages ahead on eight connections | Removed: see below |
 
