@@ -35,6 +35,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [a-forged-vote-muted-its-node](a-forged-vote-muted-its-node.md) | Treat a statement for an impossibly distant slot as a forgery, so that one stray signature cannot silence a validator for ever |
 | [cut-off](cut-off.md) | A node finds out that it is cut off by pinging one peer at a time and polling all when one is silent. It then sends its clients elsewhere |
 | [one-pace](one-pace.md) | A network that has work always sets its own pace, and `ledger_ms` is the longest gap between ledgers. Spaced ledgers were a second protocol |
+| [late-slots-lengthen-rounds](late-slots-lengthen-rounds.md) | A round is longer by as much as earlier slots are late, in the place of three rules |
 
 ## Batches and overload
 
@@ -43,7 +44,6 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [one-owner-for-batches](one-owner-for-batches.md) | One component owns spreading and fetching. Requests wait a measured round trip and have a budget, so that fetching cannot multiply traffic |
 | [forwarders](forwarders.md) | Send whole batches through forwarders in each measured region, and proposals as outlines. Erasure coding lost |
 | [cutting-batches](cutting-batches.md) | Cut a batch just in time to reach the next leader, and not on a fixed timer |
-| [one-rule-for-overload](one-rule-for-overload.md) | Replace five triggers by one rule: when the queueing delay stays above 1 s, admit only the rate that holds it at 0.7 s |
 | [lane-window](lane-window.md) | Give each lane a window on what it has in flight, beside admission control, for links that are too thin |
 | [late-batches](late-batches.md) | Lengthen timeouts by the batches' measured delay, so that a late batch is not taken for a lost one |
 | [after-a-shortage](after-a-shortage.md) | Ask later for batches while a backlog drains, never send directly to most nodes, and double timeouts by the round, so that full links empty again |
@@ -51,7 +51,9 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [window-of-arrivals](window-of-arrivals.md) | A lane's window bounds only what has been sent and has not arrived, so slow slots mean larger ledgers and not fewer payments |
 | [repair-by-exchange](repair-by-exchange.md) | A node whose slot is one step late exchanges summaries with two peers, in place of relays and their subscriptions |
 | [one-scheduler](one-scheduler.md) | Serve peers by deficit round robin over firms, in place of budgets before one queue. The admission controller stays |
-| [acknowledged-batches](acknowledged-batches.md) | A leader lists only what a quorum has acknowledged, so no lane needs blame. Listing early gained 160 ms, and lost |
+| [acknowledged-batches](acknowledged-batches.md) | A leader lists only what a quorum has acknowledged, so no lane needs blame. |
+| [early-listing](early-listing.md) | A leader lists a punctual firm's newest batches before they are acknowledged, which wins back 160 ms |
+| [admission-by-the-window](admission-by-the-window.md) | The lane's window and a backlog for retries take the place of the admission controller and slow start |
 
 ## Payments and wallets
 
@@ -80,6 +82,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [restarting-a-halted-network](restarting-a-halted-network.md) | Let the survivors act as one more quorum of the running protocol, and do not found a new network from a snapshot |
 | [changes-under-load](changes-under-load.md) | Enact motions about assets at once, without draining the open slots. A restart's plan counts frozen nodes as missing |
 | [rollback-margin](rollback-margin.md) | No protocol can notice a machine that is put back whole, so the trust map must have room for one more firm that votes twice |
+| [own-ceilings](own-ceilings.md) | A motion can give one firm a ceiling of its own, so that the others need not get it too |
 
 ## Storage and recovery
 
@@ -95,6 +98,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [pruning-without-loss](pruning-without-loss.md) | A node marks its archive, and downloads every ledger from it once more before pruning it |
 | [aging](aging.md) | Merge sparse pages of spent bits and sparse files, so that a node's size follows the unspent outputs and not the network's age |
 | [a-level-folder](a-level-folder.md) | Keep headers in volumes of 65,536 ledgers that leave the folder too, and restore from a snapshot in the archive |
+| [uncached-inputs](uncached-inputs.md) | Read inputs that are not in memory many at once, and off the replica's thread |
 
 ## The node and its costs
 
@@ -129,6 +133,12 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [reading-the-books](reading-the-books.md) | Reports and webhooks come from the posted tables alone |
 | [migrating-to-accounts](migrating-to-accounts.md) | Sweep the old outputs, and then write the old books to the log as its base |
 | [reading-the-switch](reading-the-switch.md) | No decision: what an independent reading found, and what it left unread |
+| [posting-in-memory](posting-in-memory.md) | Answer from ledgers that are posted in memory, and save them behind |
+| [prices-ahead](prices-ahead.md) | Desks send their prices to partners, so that an exchange needs no round trip for one |
+| [webhooks-in-batches](webhooks-in-batches.md) | Send webhooks from memory, and in batches if the back end asks |
+| [payouts](payouts.md) | A payout's rows are ordinary orders, whose keys follow from its record |
+| [requests-holds-and-refunds](requests-holds-and-refunds.md) | Payment requests and holds are records that one payment can use |
+| [completing-accounts](completing-accounts.md) | Name a sponsored firm after its sponsor, redact the audit log in place, and wind a firm up by ordinary orders |
 
 ## Testing and documents
 
@@ -149,6 +159,8 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [oracles-for-accounts](oracles-for-accounts.md) | The simulator and the lab share a plain model of accounts and an audit of their promises, tried on 20 planted bugs |
 | [reading-the-gate](reading-the-gate.md) | No decision: what an independent reading of the gate tried, what held, and what the simulator's disk leaves out |
 | [accounts-second-implementation](accounts-second-implementation.md) | Replay accounts in Go and verify them in the SDK, from the text alone |
+| [gateways-in-the-lab](gateways-in-the-lab.md) | The lab runs real gateways and databases, and checks each answer against a replay of the accounts |
+| [a-back-end-from-the-book](a-back-end-from-the-book.md) | No decision: what a newcomer tripped over in payouts and merchants |
 
 ## Bugs
 
@@ -301,7 +313,8 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [148](bug-148-sudden-delay.md) | Sudden trouble on links takes payments over 5 s |
 | [150](bug-150-bad-proposals-between-spaced-ledgers.md) | With ledgers 3 s apart, bad proposals cost up to 15.5 s |
 | [151](bug-151-a-silent-first-address.md) | A name's silent first address hid its second |
-| [152, 153 and 155 to 157](bug-152-to-157-rough-edges-in-production.md) | Rough edges in production |
+| [152 and 155 to 157](bug-152-to-157-rough-edges-in-production.md) | Rough edges in production |
+| [153](bug-153-one-payroll-used-up-a-firms-look-ups.md) | One payroll used up a firm's look-ups |
 | [154](bug-154-a-founding-time-ahead.md) | A founding time in the future was accepted, and every gateway payment then expired |
 | [158](bug-158-forgotten-history-stopped-wallets.md) | A node that had forgotten old history stopped every new or idle wallet |
 | [159](bug-159-a-rival-seal-hid-a-proof.md) | A liar's seal on a rival header kept a new validator out |
@@ -317,6 +330,13 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [177](bug-177-damage-takes-a-proof.md) | A damaged log can keep a change of the map, and lose its proof |
 | [180 to 184](bug-180-to-184-gaps-of-the-new-gateway.md) | Gaps of the gateway on accounts |
 | [190](bug-190-a-lagging-copy-denies-a-remittance.md) | A copy of a gateway that lagged denied a remittance |
+| [191](bug-191-a-remote-leader-seemed-slow.md) | A remote leader was blamed for a slot that a lane had slowed |
+| [192](bug-192-quotes-and-a-change-of-seed.md) | After a change of seed, a desk did not know its own quotes |
+| [193](bug-193-a-form-passes-for-a-row.md) | A refund from the back office could pass for a payout's row |
+| [194](bug-194-a-file-ties-up-a-gateway.md) | One CSV file could tie up a gateway |
+| [195](bug-195-an-erasure-misses-queries.md) | An erasure left phone numbers in the audit log's queries and forms |
+| [196](bug-196-the-base-is-proved-by-any-quorum.md) | While it wrote its base, a sponsored firm believed any quorum |
+| [197](bug-197-a-watcher-outlives-a-fork.md) | A watcher outlives a fork |
 
 ## Superseded
 
@@ -333,6 +353,7 @@ These describe mechanisms that are gone.
 | [dead-and-lying-leaders](dead-and-lying-leaders.md) | Let each node pass over dead and lying leaders by what it had seen itself | [leaders-from-the-ledger](leaders-from-the-ledger.md) |
 | [spreading-batches](spreading-batches.md) | Send one copy of a batch to each firm | [forwarders](forwarders.md) |
 | [overload](overload.md) | Ration each lane by what the last ledger took from it | [one-rule-for-overload](one-rule-for-overload.md) |
+| [one-rule-for-overload](one-rule-for-overload.md) | Replace five triggers by one rule: when the queueing delay stays above 1 s, admit only the rate that holds it at 0.7 s | [admission-by-the-window](admission-by-the-window.md) |
 | [one-turn-one-sync](one-turn-one-sync.md) | The replica syncs once a turn, and blocks while it does | [writes-as-effects](writes-as-effects.md) |
 | [handing-on](handing-on.md) | A validator whose batches are being left out hands its clients' payments to another, and does not refuse them | [acknowledged-batches](acknowledged-batches.md) |
 | [gateway-books](gateway-books.md) | Keep the books in SQL, in large batches under one lock for signing and one for posting, so that two gateways need no leader | [the-gateways-engine](the-gateways-engine.md) |
