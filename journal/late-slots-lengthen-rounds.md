@@ -30,3 +30,6 @@ At 200 payments a second and with twelve seeds, that alone took the median wait 
 but the p99 ranges from 3.3 to 5.9, and four seeds miss the 4 s. A payment that meets two stalls takes that long, and about one in a hundred does.
 
 Blaming no leader while the node's own disk stalls made it worse: a median p99 of 4.8 s against 4.1. An interval of one and a half slots gained nothing.
+
+On real processes, one run of `slow-disks.toml` at `4ab592d4`, with the seed 12838 on nine busy cores, had these p99s: 0.77 s when calm, 2.38 at 100 ms, 4.59 at 200 ms, and **5.39 with stalls**.
+With one firm's disk at 2 s it had 1.58, and with that disk hung 1.34. An [earlier run](writes-as-effects.md#on-real-processes) had 3.91 with stalls, so real processes have not borne that gain out.
