@@ -32,7 +32,7 @@ for (const kind of Object.keys(TABLES)) {
       const database = kind === "sqlite" ? sqliteFile(site, "north") : await startPostgres(site, "north-postgres");
       north = new Firm(site, network, "north", database, { compliance: "# The audit log alone." });
       east = new Firm(site, network, "east", sqliteFile(site, "east"));
-      await Promise.all([north.setUp([east]), east.setUp([north])]);
+      await Promise.all([north.setUp([east, north]), east.setUp([north])]);
       await north.importCustomers(["ann,+12025550101,Ann Ames", "bea,+12025550109,Bea Best"]);
       await Promise.all([north.addCustomer("bea", {}, { USD: "50" }), east.addCustomer("eve", {}, { USD: "50" })]);
       await north.settle("/v1/payments", usd("bea", "+12025550101", "9"));
@@ -65,8 +65,18 @@ for (const kind of Object.keys(TABLES)) {
       assert.deepEqual((await north.call("GET", "/v1/audit/check")).problems, []);
     });
 
+    test("takes the customer out of both sides of a remittance within the firm", async () => {
+      await Promise.all([north.addCustomer("cy", { name: "Cy Cole", phone: "+12025550133" }), north.addCustomer("di", { name: "Di Dunn" })]);
+      for (const [from, to] of [["bea", "cy"], ["cy", "bea"], ["bea", "di"]]) {
+        assert.equal((await north.settle("/v1/remittances", usd(from, to, "1", { firm: "north" }))).status, "confirmed");
+      }
+      await north.call("POST", "/v1/customers/cy/erasure", {});
+      assert.deepEqual(await tablesWith(/Cy Cole|12025550133/), []);
+      assert.match(JSON.stringify(await north.call("GET", "/v1/payments?customer=bea")), /Di Dunn/);
+    });
+
     test("is no cover for another change to the audit log", async () => {
-      const [{ sequence }] = await north.database.query("SELECT sequence FROM audit WHERE action = 'POST /v1/remittances'");
+      const [{ sequence }] = await north.database.query("SELECT sequence FROM audit WHERE action = 'POST /v1/remittances' ORDER BY sequence");
       await north.database.execute(`UPDATE audit SET detail = replace(detail, 'east', 'west') WHERE sequence = ${sequence}`);
       assert.deepEqual((await north.call("GET", "/v1/audit/check")).problems, [`Entry ${sequence} has been altered.`]);
     });

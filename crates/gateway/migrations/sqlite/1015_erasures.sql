@@ -3,3 +3,7 @@ CREATE TABLE erasures (
     customer TEXT NOT NULL, ledger INTEGER NOT NULL, phones TEXT NOT NULL, done_entry INTEGER NOT NULL, last_entry INTEGER NOT NULL,
     PRIMARY KEY (customer, ledger)
 );
+
+-- A remittance within the firm describes two customers, and erasing either deletes its details.
+ALTER TABLE personal_details ADD COLUMN other_customer TEXT;
+CREATE INDEX personal_details_by_other_customer ON personal_details (other_customer) WHERE other_customer IS NOT NULL;

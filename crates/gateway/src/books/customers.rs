@@ -45,9 +45,20 @@ impl Books {
 
     /// The same salt and details give the same row, so this can put back one that was lost.
     pub async fn keep_salted(&self, customer: &Text, salt: Hash, details: String) -> Reply<Hash> {
-        self.details
-            .keep(self.details_row(customer, salt, details))
-            .await
+        self.keep_of_both(customer, None, salt, details).await
+    }
+
+    /// The same, and an erasure of the `other` customer deletes them too.
+    pub async fn keep_of_both(
+        &self,
+        customer: &Text,
+        other: Option<&Text>,
+        salt: Hash,
+        details: String,
+    ) -> Reply<Hash> {
+        let mut row = self.details_row(customer, salt, details);
+        row.other_customer = other.map(Text::to_string);
+        self.details.keep(row).await
     }
 
     pub async fn keep_contact(&self, customer: &Text, contact: &Contact) -> Reply<Hash> {

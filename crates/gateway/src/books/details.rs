@@ -43,6 +43,10 @@ pub struct DetailsRow {
     pub id: Hash,
     /// Whom an erasure must name.
     customer: String,
+    /// Or else this one. It is only written.
+    #[serde(skip)]
+    #[sqlx(skip)]
+    pub(super) other_customer: Option<String>,
     /// How far the books had come.
     #[sqlx(try_from = "Cell")]
     ledger: u64,
@@ -61,6 +65,7 @@ impl DetailsRow {
         DetailsRow {
             id: details_hash(&salt, &details),
             customer: customer.to_string(),
+            other_customer: None,
             ledger,
             salt,
             details,
@@ -126,6 +131,7 @@ pub(super) async fn insert(session: &mut Session, rows: &[DetailsRow]) -> Result
             .row()
             .text("id", it.id)
             .text("customer", &it.customer)
+            .optional_text("other_customer", it.other_customer.as_ref())
             .integer("ledger", it.ledger)
             .text("salt", it.salt)
             .text("details", &it.details)
@@ -225,7 +231,9 @@ pub async fn erase(session: &mut Session, erased: &[(Text, u64)]) -> Result<()> 
         .iter()
         .map(|(customer, ledger)| json!({ "customer": customer, "ledger": ledger }));
     let sql = "DELETE FROM personal_details WHERE id IN (
-        SELECT kept.id FROM given JOIN personal_details AS kept ON kept.customer = given.customer AND kept.ledger < given.ledger)";
+        SELECT kept.id FROM given JOIN personal_details AS kept ON kept.customer = given.customer AND kept.ledger < given.ledger
+        UNION ALL
+        SELECT kept.id FROM given JOIN personal_details AS kept ON kept.other_customer = given.customer AND kept.ledger < given.ledger)";
     session
         .execute_given(DETAILS_ID.table, &Vec::from_iter(rows), sql)
         .await

@@ -167,9 +167,15 @@ impl Remittances {
             plan.note_described(payee.clone().map(Box::new));
         }
         let (order, told) = (&mut placement.order, plan.announcement.particulars(payee));
+        let own_payee = placement.credit.as_ref().map(|it| &it.customer);
         plan.details = self
             .books
-            .keep_salted(&order.payer, plan.announcement.salt, told.encode())
+            .keep_of_both(
+                &order.payer,
+                own_payee,
+                plan.announcement.salt,
+                told.encode(),
+            )
             .await?;
         order.details = Some(plan.details);
         let expires_ms = plan.quote().map_or(u64::MAX, |it| it.expires_ms);
@@ -308,9 +314,12 @@ impl Remittances {
         let mut welcome = payees
             .welcome(own, &plan.announcement, &plan.path, reference)
             .await?;
-        let kept = self
-            .books
-            .keep_details(&welcome.credit.customer, welcome.particulars.encode());
+        let kept = self.books.keep_of_both(
+            &welcome.credit.customer,
+            Some(&placement.order.payer),
+            Hash(rand::random()),
+            welcome.particulars.encode(),
+        );
         welcome.credit.details = Some(kept.await?);
         if is_phone(&plan.announcement.payee) {
             let phone = id_or_phone(&plan.announcement.payee)?;
