@@ -36,7 +36,8 @@ Redaction goes by the names of fields. It leaves a reviewer's note, whose entry 
 Each payment is an ordinary order for a whole balance, under a random key. A key for each customer would have kept a first refusal for ever, such as that of a block which was then lifted.
 Two runs at once can both order the same balance, and the books refuse the second.
 
-The first design forgot that a gateway goes by its own firm's quorum set, which an expelled firm no longer has. Hence `relies_on`.
+We thought that an expelled firm's gateway would need another member's quorum set, and added a setting, `relies_on`. It does not, since any quorum counts for a firm that is not in the map.
+For the same reason a misspelt name went unnoticed, so the setting is gone.
 
 ## Receipts
 

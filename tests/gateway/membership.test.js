@@ -75,7 +75,7 @@ test("with the seed alone, the customers of a firm whose sponsor was expelled ar
   const config = join(dir, "gateway.toml");
   await trellis("gateway", "init", dir, "--network", network.hash, "--firm", "shop.west", "--node", network.nodes[0].api);
   await copyFile(join(shop.dir, "seed.key"), join(dir, "seed.key"));
-  await writeFile(config, `relies_on = "north"\n${(await readFile(config, "utf8")).replace("revision = 0", "revision = 1000")}\n[compliance]\n`);
+  await writeFile(config, `${(await readFile(config, "utf8")).replace("revision = 0", "revision = 1000")}\n[compliance]\n`);
   await trellis("gateway", "token", config, "liquidator", "pay");
   const windUp = async (...rows) => {
     await writeFile(list, ["id,address", ...rows].join("\n"));

@@ -41,8 +41,6 @@ pub struct Config {
     pub network: Hash,
     /// See [`firm_name`].
     pub firm: String,
-    /// See [`Config::trusted_firm`].
-    pub relies_on: Option<String>,
     pub nodes: Vec<String>,
     /// The restarts of the network that are installed beside the file.
     #[serde(skip)]
@@ -238,7 +236,6 @@ impl Config {
             restarts: Restarts::default(),
             network,
             firm: firm.into(),
-            relies_on: None,
             nodes,
             node_token: None,
             ca_file: None,
@@ -271,13 +268,9 @@ impl Config {
         Ok(config)
     }
 
+    /// The gateway believes a ledger once it is sealed by a quorum that this member relies on.
     pub fn sponsor(&self) -> &str {
         firm_name::sponsor_of(&self.firm)
-    }
-
-    /// The gateway believes a ledger once it is sealed by a quorum that this member relies on.
-    pub fn trusted_firm(&self) -> &str {
-        self.relies_on.as_deref().unwrap_or(self.sponsor())
     }
 
     /// It has the mandate for the account, so a gateway needs it even without partners.

@@ -20,7 +20,7 @@ pub struct Receipts {
 
 impl Receipts {
     pub fn new(config: &Config, books: Arc<Books>, nodes: Nodes) -> Receipts {
-        let verifier = Verifier::new(books.genesis(), config.trusted_firm());
+        let verifier = Verifier::new(books.genesis(), config.sponsor());
         Receipts {
             verifier: verifier.with_restarts(config.restarts.clone()).into(),
             books,

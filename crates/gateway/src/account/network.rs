@@ -91,12 +91,12 @@ impl<'a> Network<'a> {
     fn reader(&self) -> Follower {
         Follower {
             restarts: self.config.restarts.clone(),
-            ..Follower::from_genesis(&self.genesis, self.config.trusted_firm())
+            ..Follower::from_genesis(&self.genesis, self.config.sponsor())
         }
     }
 
     async fn survey_at(&self, node: &Client) -> Result<Survey, SetupError> {
-        let (firm, mut reader) = (self.config.trusted_firm(), self.reader());
+        let (firm, mut reader) = (self.config.sponsor(), self.reader());
         let rules = node.rulebook(firm).await?.sealed;
         node.follow_trust_map(&mut reader, rules.header.sequence)
             .await?;

@@ -87,7 +87,7 @@ impl Reading {
     ) -> Result<Infallible, FollowError> {
         let mut chain = Chain::new(
             self.config.network,
-            self.config.trusted_firm(),
+            self.config.sponsor(),
             self.last,
             self.trust.clone(),
             self.config.restarts.clone(),

@@ -64,7 +64,7 @@ struct Run {
 
 pub struct Follower {
     books: Arc<Books>,
-    trusted_firm: String,
+    sponsor: String,
     restarts: Restarts,
     metrics: Arc<Metrics>,
     /// The books' last ledger, as far as is known. Whoever posts holds the lock, and waits for no node meanwhile.
@@ -79,7 +79,7 @@ impl Follower {
         books.database.freshness().beat();
         Follower {
             books,
-            trusted_firm: config.trusted_firm().into(),
+            sponsor: config.sponsor().into(),
             restarts: config.restarts.clone(),
             metrics,
             announced: Mutex::new(0),
@@ -151,7 +151,7 @@ impl Follower {
     fn first_reader(&self) -> trust::Follower {
         trust::Follower {
             restarts: self.restarts.clone(),
-            ..trust::Follower::from_genesis(self.books.genesis(), &self.trusted_firm)
+            ..trust::Follower::from_genesis(self.books.genesis(), &self.sponsor)
         }
     }
 
@@ -215,7 +215,7 @@ impl Follower {
         mut trust: Trust,
         node: &Client,
     ) -> Result<Chain, FollowError> {
-        let (firm, restarts) = (&self.trusted_firm, self.restarts.clone());
+        let (firm, restarts) = (&self.sponsor, self.restarts.clone());
         if trust.ledger > last {
             let mut reader = self.first_reader();
             node.follow_trust_map(&mut reader, last).await?;
