@@ -10,7 +10,7 @@ use trellis_ledger::{BatchRef, Hash, Ledger, Proposal, PublicKey};
 
 use super::Availability;
 use super::fetching::Fetch;
-use super::limits::{LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER, MOST_UNCHECKED_BYTES};
+use super::limits::{LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER};
 use super::outcomes::{Foreseen, foresee};
 use super::pool::{Lookup, Pool};
 use super::storing::{self, Payer};
@@ -291,8 +291,7 @@ impl Availability {
                     && body.valid == Some(true)
                     && self
                         .pool
-                        .unchecked_bytes(view.state, &body.proposal.manifest)
-                        <= MOST_UNCHECKED_BYTES
+                        .is_nearly_checked(view.state, &body.proposal.manifest)
                 {
                     body.is_checked = true;
                     self.events.push(BodyEvent::Checked { slot, hash });

@@ -588,8 +588,8 @@ fn a_firm_is_late_with_an_early_batch_unless_an_earlier_slot_took_that_very_one(
 }
 
 #[test]
-fn a_vote_waits_for_the_checks_of_a_large_body_but_not_of_a_small_one() {
-    for count in [1, 3] {
+fn a_vote_waits_for_the_checks_of_a_body_unless_they_are_few_and_no_backlog_is_ahead() {
+    for (count, listed) in [(1, 1), (3, 3), (3, 1)] {
         let mut it = Holder::new();
         let (network, lane) = (*it.node.view().network, secret(PEERS[1]));
         let payment = it.node.payment(0, "bob").bytes().to_vec();
@@ -600,6 +600,7 @@ fn a_vote_waits_for_the_checks_of_a_large_body_but_not_of_a_small_one() {
             manifest.extend(it.node.view().state.refer_to(&batch));
             it.hear(PEERS[1], Message::Batch(batch));
         }
+        manifest.drain(..manifest.len() - listed);
         let (slot, now) = (it.node.view().state.slot(1), it.node.view().now);
         let proposal = Proposal::sign(&secret(PEERS[0]), slot, now.wall_ms, manifest);
         let value = proposal.value.hash();

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use trellis_ledger::{Batch, BatchRef, Checked, Hash, PublicKey, State, check_authors};
 
 pub(super) use self::fair_share::share_out;
-use super::limits::MIN_WEIGHT_BYTES;
+use super::limits::{MIN_WEIGHT_BYTES, MOST_UNCHECKED_BYTES};
 use crate::LOOSE_BATCH_WINDOWS;
 use crate::wire::message::ShortHash;
 
@@ -198,6 +198,19 @@ impl Pool {
         let held = fresh(state, manifest).filter_map(|it| self.held.get(it));
         let unchecked = held.filter(|it| it.checked.is_none());
         unchecked.map(|it| it.batch.size()).sum()
+    }
+
+    /// Whether little of `manifest` is unchecked, and none of that queues behind much else of its own firm's.
+    pub fn is_nearly_checked(&self, state: &State, manifest: &[BatchRef]) -> bool {
+        let roster = state.roster();
+        let firm_of = |it: &Held| roster.id(&it.batch.lane()).map(|it| roster.firm_index(it));
+        let mut queued = BTreeMap::<_, usize>::new();
+        for held in self.held.values().filter(|it| it.checked.is_none()) {
+            *queued.entry(firm_of(held)).or_default() += held.batch.size();
+        }
+        let mut listed = fresh(state, manifest).filter_map(|it| self.held.get(it));
+        self.unchecked_bytes(state, manifest) <= MOST_UNCHECKED_BYTES
+            && listed.all(|it| it.checked.is_some() || queued[&firm_of(it)] <= MOST_UNCHECKED_BYTES)
     }
 
     /// The checks of all of `manifest`'s payments in order, once they are all done.
