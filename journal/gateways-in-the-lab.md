@@ -33,3 +33,50 @@ Its tests doctor a made-up run in 24 ways. By hand, five customers' balances wer
 A load that was frozen for 3 s ended as void 1.6 s after it woke.
 
 One failure was the lab's own. After a restore, 7 of a payout's 10 rows were never paid, since its back end only asked for progress, where the guide says to send a payout with `details_lost` again.
+
+## What it measured
+
+All are single runs on one machine with 32 EPYC cores, which had the 15 nodes, four gateways, eight database servers and the load. No finished run had a violation.
+The mix is 30% within a firm, 60% remittances, 5% exchanges, 3% payouts' rows and 2% refusals. A figure is the p99 in seconds of the worst firm or the worst 30 s, whichever is higher.
+
+```sh
+trellis-lab run --network networks/small.toml --workload workloads/scheme.toml --out out/scheme --rate 0.15 --wallets 0.05 --time 0.2
+```
+
+That has 100,000 customers, 12 s at the peak and 12 s with bursts. At `038f875d`, whose nodes did not yet list batches early:
+
+| Orders a second, and in bursts | Within a firm (bound 1.3) | Remittance (1.3) | Exchange (1.5) | A payout of 1,000 | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 2,000 and 3,000 | 1.10 | 1.26 | 1.30 | None fell due | Passed |
+| 3,000 and 4,500 | 1.10 | 1.295 | 1.31 | 6.0 | Passed |
+| 4,000 and 6,000 | 1.15 | 1.36, and 1.29 before the bursts | 1.37 | 5.7 | Missed |
+| 20,000 and 30,000, with two million customers | 30 | 30 | 30 | 70 | Missed: 44% were done, and the rest given up |
+
+**So the target is missed: the waits hold up to 3,000 a second, and not 20,000.** Two million customers took 129 s to load. In that run the machine's processors waited 637 s for their host, and in the others 18 to 70 s.
+
+`scheme-faults.toml`, at its full length with `--rate 0.15 --wallets 0.05`, did every order after the warm-up:
+
+| Under | Bound | Within a firm | Remittance | Exchange |
+| --- | --- | --- | --- | --- |
+| Faults of nodes, gateways, links and receivers | 3 | 2.0 | 2.7 | 2.2 |
+| The largest firm's failover, in a burst | 10 | 4.2 | 8.8 | 8.6 |
+| A restore | 10 | 5.5 | **20.5** | **19.6** |
+| Nothing, from 15 s after that | 1.3, or 1.5 | 1.06 | 1.22 | 1.25 |
+
+At the full rate it has no verdict: a run of a quarter of its length was stopped after 190 s, on a starved machine.
+
+### What gives out
+
+- **The wait has little room even when calm.** A remittance takes a mean of 0.46 s until its ledger is proposed, 0.57 s until its answer and 0.02 s until its webhook. A wallet's payment on the same network takes 0.31 and 0.41.
+- **The largest firm's gateway gives out before the machine does.** At the full rate it said "overloaded" 310,709 times while it kept 2.2 cores busy and its database 2.0. Its partners' remittances then wait for it.
+- **A low rate is dear.** Gateways and primaries take 12.3 cores at 2,000 a second, and 13.9 at 4,000.
+- **Remittances after a restore take 20 s.** We blamed the 10 s for which a copy of an order waits on an orphaned transfer. That was mended, and the figure stayed. The cause is not known. In the lab's own test, payouts' rows take as long.
+- **Not the load.** At the full rate it took 0.98 cores, or 49 µs an order with the links, and was 0.09 s late at p99. But gateways did under half of the orders, so it has never had to take the webhooks of 30,000 a second.
+
+Two earlier builds, for 10 s without payouts or bursts, show what posting in memory and orders in bulk gained together. These are remittances:
+
+| Orders a second | `82817c9d` | With both |
+| --- | --- | --- |
+| 2,000 | 1.35 | 1.28 |
+| 8,000 | 12.1 | 1.67 |
+| 20,000 | Stopped after 100 s | 34 |
