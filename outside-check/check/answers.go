@@ -100,10 +100,11 @@ func (j *judge) borneOut(h *heard, p *protocol.Payment) bool {
 	if h.reply.Status == "expired" {
 		reason = protocol.Rejection{Reason: "expired"}
 	}
-	if reason.Reason == "conflict" {
-		return reason == j.chain.Conflict(p, asOf)
+	faults := j.chain.Faults(p, asOf, asOf, j.chain.Headers[asOf].CloseTime+1)
+	if slices.Contains(faults, protocol.Rejection{Reason: "basis_too_old"}) {
+		faults = append(faults, j.chain.Conflict(p, asOf))
 	}
-	return reason.Lasting() && slices.Contains(j.chain.Faults(p, asOf, asOf, j.chain.Headers[asOf].CloseTime+1), reason)
+	return reason.Reason != "" && reason.Lasting() && slices.Contains(faults, reason)
 }
 
 var reasonsToTryLater = []string{"not_in_sync", "stalled", "overloaded", "no_validator", "input_pending", "unknown_input",
