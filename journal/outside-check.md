@@ -80,10 +80,24 @@ The gateway's guides have made more promises since those ids were given:
 | What failed | Cause | Change |
 | --- | --- | --- |
 | In the large run, 64 payments that were told `expired` seemed paid | Each was a record within a firm that reached a ledger after its request or hold had expired. The guide says that it moves nothing, and the books and the audit agreed. The judge took every such record for paid | It works out each expiry from the records. `trellis gateway records` prints no line for such a lapse, so a supervisor could make the same mistake |
-| `reasons`, once in 31,660 | A node repeated a true `conflict` 553 ledgers later. The replay gave only the first rule that the append broke, which had become `basis_too_old` | A conflict must have a true basis and name the first conflicting append, at any age |
+| `reasons`, once in 31,660 | A node repeated a true `conflict` 553 ledgers later. The replay gave only the first rule that the append broke, which had become `basis_too_old` | A conflict may stand in for that one reason, if its basis is true and it names the first conflicting append |
 | The first small run | The judge could not read the record `ping`, and expected the liar to hold nothing. The back end ordered a partial refund again under a new key, which rightly paid again | All three were mended. The liar's account must now hold just what it was sent |
 | `gateway-access` | It lacked the scope `erase`, and bodies for the new routes | It has them |
 | `gateway-receipt` | A receipt whose field `record` is misspelt still proves the append, and says nothing of the payment | A changed receipt may prove the first lines of the same |
+
+Someone who wrote neither read the first two changes. The first is as strict as before. The second passed over every earlier rule, and was narrowed to what the table says. Nobody else has read the other three.
+
+### Again, after the merge
+
+These ran once each on `efbc6330`, which has the nodes' changes and the gateway's together. They ran one at a time, on 8 cores that CI was also using.
+
+| Check | Seed | Result |
+| --- | --- | --- |
+| `./gateway -rate 150 -hold 2s`, on `small`: 41,829 keys, 2,600 rows and all four setbacks | 2210495130 | All 23 held |
+| `. -hold 2s`, on `small`: 109,198 payments | 1548517015 | All 35 held |
+| The trials of scopes, erasure, holds, receipts and winding up | | All 5 held |
+
+The outsider's harness and the other trials were not repeated. No run here has what came later: the erasure of remittances within a firm, the removal of `relies_on`, and the bound on each firm's unchecked bytes (`91ae2aeb`).
 
 ## The verdicts after the switch to accounts, 8 January 2027
 
