@@ -55,6 +55,7 @@ test("a request with too many orders, an unknown field or no right to pay does n
   const code = async (orders, options) => (await north.send("POST", "/v1/orders", { orders }, options)).body.code;
   assert.equal(await code(orders), "bad_request");
   assert.equal(await code([orders[0], { key: "odd", payment: { ...payment("cat", "1"), ammount: "1" } }]), "bad_request");
+  assert.equal(await code([orders[0], { key: "unnamed", payment: ["cat", "ann", "1", "USD", null] }]), "bad_request");
   assert.equal(await code([orders[0]], { token: north.tokensWithout.pay }), "forbidden");
   assert.deepEqual(await north.balances("cat"), { USD: "20.00" });
 });

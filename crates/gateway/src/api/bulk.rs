@@ -5,7 +5,10 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::DefaultBodyLimit;
 use futures_util::future::join_all;
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
@@ -26,11 +29,12 @@ const MAX_BODY_BYTES: usize = 4 << 20;
 #[serde(deny_unknown_fields)]
 pub struct BulkOrders {
     #[schema(max_items = 1_000)]
+    #[serde(deserialize_with = "with_named_fields")]
     orders: Vec<BulkOrder>,
 }
 
 /// It has either a `payment` or a `remittance`.
-#[derive(Deserialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct BulkOrder {
     /// Its idempotency key, which may also be sent alone, in the header `Idempotency-Key`.
@@ -53,6 +57,37 @@ struct BulkAnswer {
     payment: Option<Payment>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<ApiError>,
+}
+
+/// serde would also fill an object's fields from an array, in their order, and so guess who pays whom.
+fn with_named_fields<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<BulkOrder>, D::Error> {
+    let read = |text: &str| {
+        let order = serde_json::from_str(text)?;
+        if text.contains('[') && has_array_for_object(&text.parse()?, &json!(order)) {
+            return Err(serde_json::Error::custom(
+                "it has an array in the place of an object",
+            ));
+        }
+        Ok::<BulkOrder, _>(order)
+    };
+    let texts = Vec::<Box<RawValue>>::deserialize(field)?;
+    let orders = texts.iter().enumerate().map(|(place, text)| {
+        read(text.get()).map_err(|error| D::Error::custom(format!("order {}: {error}", place + 1)))
+    });
+    orders.collect()
+}
+
+fn has_array_for_object(given: &Value, read: &Value) -> bool {
+    match given {
+        Value::Array(_) if read.is_object() => true,
+        Value::Array(all) => {
+            (all.iter().enumerate()).any(|(at, it)| has_array_for_object(it, &read[at]))
+        }
+        Value::Object(all) => all
+            .iter()
+            .any(|(at, it)| has_array_for_object(it, &read[at])),
+        _ => false,
+    }
 }
 
 pub fn routes() -> Routes {
@@ -132,9 +167,7 @@ async fn logged(
     if !audited.books.has_compliance() {
         return paying.await;
     }
-    audited
-        .begin(&serde_json::json!(request).to_string())
-        .await?;
+    audited.begin(&json!(request).to_string()).await?;
     let outcome = paying.await;
     if let Err(error) = &outcome {
         audited.fail(error).await;
