@@ -433,11 +433,13 @@ A reader who wrote none of the changes judged `d6144617` and the diffs since, an
 | --- | --- | --- |
 | The oracle of listing | 128 KiB of each firm's payments need no quorum's word. It also learns of batches that no link has carried. | **Weaker, and more so than the promise:** it excuses a late firm too. The old tests of bug 81 forge empty batches, which are never early. So only `early_listing_is_quick_and_bounded` attacks that path. |
 | The simulator's cost of a refusal | 2 µs, in place of a signature check at 6. | **Weaker.** It is closer to the real node, which refuses before it checks. But the 2 µs is an estimate, and `ten_times_the_capacity_…` fails at the old price, with 2,500 a second and 2.8 s. |
-| The 23 tests in `admission/`, two of widening, and three that forge `Message::Overload` | Deleted. | Gone with their mechanisms. The scenarios of rushes, stalls and bursts are unchanged. **Weaker** in two promises that remain: retries get through while another firm floods after a stall, and an overload ends where some validators always trail. |
+| The 23 tests in `admission/`, two of widening, and three that forge `Message::Overload` | Deleted. | Gone with their mechanisms. The scenarios of rushes, stalls and bursts are unchanged. **Weaker** in two promises that remain. Retries beside another firm's bursts have a new assertion, but it wants only half of them through. Nothing shows that an overload ends where some validators always trail. |
 | `a_stall_holds_the_lane_…` and `a_queue_that_stands_…` | A calm window is bounded. They ask `is_congested()`. | The first is stricter, and the second as strict. |
 | `slow_links_are_soon_told_from_cut_ones`, `a_node_whose_every_slot_is_slow_…` and `abandon_a_restart_by` | The first spends no input of its own pending payment. The second waits for node 3's own ledger. The third waits up to 5 s for a node to serve. | As strict. Each had taken for granted what nothing promises, and no assertion changed. |
 | `damage_takes_no_proof` (bug 177) | It is staged by hand, since seed 2002 no longer fails. | As strict: the same oracle must give the same message. That it is the seed's cause is not shown. |
 | The marks of bugs 115, 147, 157, 166, 175 and 176 | Removed. The test of 157 also wants the run called void. | Stricter, but for the cost of a refusal, above. With six more seeds than 176's test has, one left an answer owed, and that was not traced. |
+| The control in `review_one_liar_halts` | An attack is compared with the calm run of its own seed, and not of seed 0. | As strict: the same seeds and 400 ms, and a fairer comparison. It changed after a failure. |
+| The outside check's `reasons` | A true conflict is borne out even once its basis is too old. | As strict. The old form refused a true answer. A first change skipped every earlier fault, and was narrowed. |
 | The lab's verdict | A run whose load fell behind is void, and its phases are not judged. The worst 30 s lie between the first payment and the last. | As strict: a void run still fails. |
 | The lab's signatures | Their nonces are drawn from 4,096. | As strict: checking one costs the same. |
 | `components_stay_apart`, the pins, the node's fixtures and the lab's ports | Other files, types and counts of ports. | As strict. |
@@ -455,10 +457,12 @@ A reader who wrote none of the changes judged `d6144617` and the diffs since, an
 | Two false refunds in `compliance/holds.test.js` | A newly started twin tells the lie. | As strict: the victim gets the same offer, and must still decline it. |
 | Both campaigns, and `check.js` | Sales and payouts run beside the remittances, each with its own random stream. Their events have their own rules. | Stricter. Seeds and limits are the same, and rows do not count toward the nine tenths. |
 | The outside check through gateways | It adds bulk, batches, a lying partner and five promises. An expired request or hold needs no `payment.expired`. | Stricter. Single orders now get half of the traffic, and single webhooks one firm of three. |
+| That check's replay | A payment within a firm moves nothing if its request or hold has expired. | As strict: the guide says so, and a gateway that paid it would now differ from the replay. |
+| The mark of bug 190, the test of all tables, and the books' test gateway | The mark went, more tables are filled, and each posting is also tried with parts of its rows. | Stricter. |
 | "Not sent again by rebuilt books", "offers that are never paid", bug 153's test, and the tests of scopes, pages and generated clients | More assertions or routes. | Stricter. |
 | The tests of `crates/books`, and that of the allowance for look-ups | Other names, fields and helpers. Four more tables are compared. | As strict. |
 | `only_long_messages_on_new_connections_wait` and `a_desk_whose_price_keeps_changing_…` | Deleted. | Gone with their mechanisms. The second has a stricter successor. No test was found of the pass that replaces the first one's pacing. |
 | `load.js` | It takes webhooks in batches by default. | It asserts nothing. Compare it with older figures only at `--batch-size 0`. |
 | `rows_fill_a_path_…`, which is new | Its bound went from 100 ms to 150, or a quarter of the path's time. | **Weaker, as the design's target is.** Its failure, at 570 ms, was mended in the window. |
-| The lab's two tests of gateways, which are new | Orders are given up after 300 s and 40 s, in place of 30. On one machine, the restore loses 2 s in place of 4. | **Weaker.** Neither had failed on time, but rows took 22 s, and that was not traced. Details are now lost at both firms only without bulk and batches. |
-| `erasure.test.js` and the tests of payouts, which are new | A request was made well formed. A wrong name within the firm refuses the whole payout. A ping replaces the check of a missing payee. | As strict. |
+| The lab's two tests of gateways, which are new | Orders are given up after 300 s and 40 s, in place of 30. | **Weaker.** Neither had failed on time, but rows took 22 s, and that was not traced. Their restore was also shortened, and loses its 4 s again. |
+| The tests of erasure, winding up and payouts, which are new | A request was made well formed, a backup is searched in one table, and a setting went. A wrong name within the firm refuses the whole payout. A ping replaces the check of a missing payee. | As strict. |
