@@ -12,7 +12,7 @@ One machine cannot say. Seven of eight cores were once nearly full, so the small
 ## The answer
 
 **Only when it is starved.** With room, `575e9fdb` had a calm p99 of 0.91 to 1.13 s, and `5c0b2fb9` 0.87 to 1.42. Under faults, the worst p99 of a phase with a bound was 2.67 s.
-But the median validator takes 14% more processor time than it did, and the p99.9 was over 3 s under every cut and both large floods.
+But the median validator takes 14% more processor time than it did, and the p99.9 was over 3 s in all of `peak-cuts` and under both large floods.
 
 ## How it was run
 
