@@ -16,6 +16,9 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [results-along-the-way](results-along-the-way.md) | No decision: the results from several commits, while the certified ballots were built |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | No decision: the figures of the builds between 0.1.0 and `5c0b2fb9`, run in turn |
 | [protocol-2-and-the-first-step-of-the-node](protocol-2-and-the-first-step-of-the-node.md) | No decision: what accounts and the node's redesign are to reach, beside what they have reached, and what is left out |
+| [results-of-the-first-target](results-of-the-first-target.md) | No decision: the figures of `90190b1`, with a machine for each node |
+| [towards-the-scheme](towards-the-scheme.md) | No decision: what 20,000 a second through gateways asks for, beside what is reached, and what is left out |
+| [meridian-with-room](meridian-with-room.md) | No decision: at full size the node is slower than `5c0b2fb9` only when it is short of processors |
 | [earlier-scaling](earlier-scaling.md) | No decision: what a validator paid in networks of 14 to 1,000, before the certified ballots |
 
 ## Agreement
