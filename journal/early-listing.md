@@ -48,7 +48,7 @@ A reader found that a liar could escape the penalty, by giving the leader a twin
 
 ## On real processes
 
-**The gain has not been shown at full size.** These are all the runs of `meridian.toml` at 6,000 a second, on 32 cores with `--wallets 0.05`. None had a violation.
+**On one full machine the node is still about twice as slow as `5c0b2fb9` at the p99.** These are all the runs of `meridian.toml` at 6,000 a second, on 32 cores with `--wallets 0.05`. None had a violation.
 `e45d6b54` still has the admission controller, and its votes wait for every check.
 
 | Commit | Workload, `--time` | Seed | p99 of each phase with a quorum, s |
@@ -60,8 +60,17 @@ A reader found that a liar could escape the penalty, by giving the leader a twin
 | | `peak-blackout`, 1 | 22592 | 3.00, 4.97, 5.88, and void, since the load fell behind |
 | | `peak-cuts`, 0.7 | 32171 | 5.50, 5.44, 5.32 |
 | `af8cd877` | `peak`, 0.05 | 25648 | 3.19, with a median of 1.08, no second ballot and 2,068 refusals |
+| `91ae2aeb` | `peak`, 0.05 | 4357, 19174, 10078 | 2.80, 2.34 and 6.82, with 871, 295 and 6,723 refusals |
+| `5c0b2fb9`, in turn with those | `peak`, 0.05 | 30850, 16785, 28606 | 2.40, 1.21 and 1.25, with 95, 0 and 43 |
+| `91ae2aeb` | `peak-liars`, 0.35 | 7154 | 5.71, 4.52, 30.72, 26.80 |
+| | `peak-rebuilds`, 0.6 | 13208 | 2.64, 2.77, 1.92, 7.82 |
+| | `peak-flood-rebuilds`, 0.6 | 31335 | 3.16, 9.49, 28.73, 18.14 |
+| | `peak-blackout`, 1 | 4195 | 6.69, 7.05, and then void |
+| | `peak-cuts`, 0.7 | 13546 | 14.33, 7.12, 10.02 |
 
-The last was one of three pairs in turn with `5c0b2fb9`. In the other five runs the host withheld a third to half of the processor time, so they are no measure of calm.
+A run of `91ae2aeb` with 400 validators, at 600 a second for 30 s, was stopped after 170 s with no verdict.
+
+That of `af8cd877` was one of three pairs in turn with `5c0b2fb9`. In the other five runs the host withheld a third to half of the processor time, so they are no measure of calm.
 But `5c0b2fb9` then confirmed 2,027, 4,750 and 5,386 a second, and `af8cd877` only 445 and 1,683. Its slots took 12 and 16 s in place of 1.5, and its syncs 360 and 125 ms. That was not traced.
 
 The machine is nearly full when calm, so slots are 300 to 400 ms apart, and the slowest payments that were traced had mostly waited in their lane's queue. A profile of the replica's thread is flat: no function has over 2.1% of all samples.
