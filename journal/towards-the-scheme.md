@@ -14,24 +14,24 @@ The sequel to [the switch to accounts](the-switch-to-accounts.md). Most figures 
 | [One desk](prices-ahead.md) | 5,000 a second at 1.4 s | 5,000 at 1.29 s |
 | [A payout](payouts.md) of 50,000 rows | 10 s, and no delay to others | 5.9 s. Others' p99 rose **from 0.12 to 0.28 s** |
 | `reconcile` at a million customers | Timed | **Not finished.** 100,000 take 16 s |
-| The gateway's source | Smaller than 22,066 lines | Larger at the switch, and more so now |
+| The gateway's source | Smaller than 22,066 lines | **31,951,** with payouts and merchants |
 
 ## Nodes
 
 | | Aim | Reached |
 | --- | --- | --- |
-| Meridian on one machine, calm | 1.2 times `5c0b2fb9` | **[3.2 s,](early-listing.md)** where that has about 1.2. [With room](meridian-with-room.md) the two are alike |
-| Its five workloads of faults | 3 s, in three runs of three | **5 to 25 s** on one machine, and 1.1 to 2.7 s with room, once each |
-| [Slow disks and links](late-slots-lengthen-rounds.md) | Four rows | Three are met in the simulator. Stalling syncs take up to **5.9 s** |
+| Meridian on one machine, calm | 1.2 times `5c0b2fb9` | **[2.2 times](early-listing.md).** [With room](meridian-with-room.md) the two are alike |
+| Its five workloads of faults | 3 s, in three runs of three | **7.8 to 31 s** on one machine, and 1.1 to 2.7 s with room, once each |
+| [Slow disks and links](late-slots-lengthen-rounds.md) | Four rows | Three are met at 1,000 a second, that of links only in the simulator. Stalling syncs take **5.4 s** |
 | [Three and ten times the capacity](admission-by-the-window.md) | 90%, and 2 s after | **69% and 22%; 3.2 and 3.6 s** |
 | Status checks with starved validators | 3 s | 0.95 s |
 | [Wallets that are not in memory](uncached-inputs.md) | 1 s | **5.62, 1.25 and 1.10 s,** with 20 million and no pruning |
-| `crates/replica` | Smaller than 23,158 lines | **About 24,050** |
+| `crates/replica` | Smaller than 23,158 lines | **23,992** |
 
 The replica's loose files now have folders. `Recovery` is still one type over 16 files, and the router still calls about as many methods.
 
 ## Left out
 
-- 400 validators, an hour at the full rate, and the scheme on separate machines.
+- A verdict on 400 validators, an hour at the full rate, and the scheme on separate machines.
 - Removing each rule of the accounts' design from the code in turn. Eleven rules of payouts and merchants were tried so, and tests caught ten.
 - Finding a partner's URL on the ledger, so that a new firm needs no change to others' files.
