@@ -30,6 +30,17 @@ The sequel to [the switch to accounts](the-switch-to-accounts.md). Most figures 
 
 The replica's loose files now have folders. `Recovery` is still one type over 16 files, and the router still calls about as many methods.
 
+## The whole suite
+
+At `2d15c0a8`, 22 steps of 25 passed. One failure was a link in the book. The other two were faults of checks, and neither seed was changed.
+
+| Check | What happened | Now |
+| --- | --- | --- |
+| The simulator's oracle of quorums, seed 1981 | A validator journalled its acceptance and its seal, and crashed before either left. It served the seal after its restart, and its peer closed on that. The oracle counted only acceptances that had left | It also counts a journalled acceptance whose seal has left |
+| The campaign of restores | An exchange to an unknown payee got `quote_expired`, which the check allowed only of orders that should succeed | It is allowed wherever a lapse was: before the payee's firm is asked |
+
+An earlier run had found that `/v1/orders` read an array as an object. That was mended.
+
 ## Left out
 
 - A verdict on 400 validators, an hour at the full rate, and the scheme on separate machines.

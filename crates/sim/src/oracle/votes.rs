@@ -141,6 +141,14 @@ impl Votes {
             || self.pledged.contains(&(slot, value))
     }
 
+    /// Its seal has left it. That stands for an acceptance in its journal, which a crash may have kept from leaving.
+    pub fn seal(&mut self, slot: u64, value: Value) {
+        let mut signed = self.signed.get(&slot).into_iter().flatten();
+        if signed.any(|it| it.envelope.statement.accepted() == Some(value)) {
+            self.pledge(slot, value);
+        }
+    }
+
     pub fn pledge(&mut self, slot: u64, value: Value) {
         self.pledged.insert((slot, value));
     }

@@ -185,6 +185,13 @@ impl World {
                     message: Message::Pledge(pledge),
                     ..
                 } => self.check_pledge(at, pledge)?,
+                Effect::Send {
+                    message: Message::Seals { header, seals },
+                    ..
+                } if seals.iter().any(|seal| seal.signer == me) => {
+                    let votes = &mut self.machines[at].record.votes;
+                    votes.seal(header.sequence, Value(header.value.0));
+                }
                 Effect::Answers(answers) => {
                     answers
                         .iter()
