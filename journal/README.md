@@ -340,6 +340,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [195](bug-195-an-erasure-misses-queries.md) | An erasure left phone numbers in the audit log's queries and forms |
 | [196](bug-196-the-base-is-proved-by-any-quorum.md) | While it wrote its base, a sponsored firm believed any quorum |
 | [197](bug-197-a-watcher-outlives-a-fork.md) | A watcher outlives a fork |
+| [198](bug-198-an-unseen-quote-used-up-a-key.md) | A quote that the client never saw used up its key |
 
 ## Superseded
 

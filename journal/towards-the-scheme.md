@@ -32,12 +32,12 @@ The replica's loose files now have folders. `Recovery` is still one type over 16
 
 ## The whole suite
 
-At `2d15c0a8`, 22 steps of 25 passed. One failure was a link in the book. The other two were faults of checks, and neither seed was changed.
+At `2d15c0a8`, 22 steps of 25 passed. One failure was a link in the book. The other two are below. No seed was changed.
 
-| Check | What happened | Now |
+| Failure | What happened | Now |
 | --- | --- | --- |
 | The simulator's oracle of quorums, seed 1981 | A validator journalled its acceptance and its seal, and crashed before either left. It served the seal after its restart, and its peer closed on that. The oracle counted only acceptances that had left | It also counts a journalled acceptance whose seal has left |
-| The campaign of restores | An exchange to an unknown payee got `quote_expired`, which the check allowed only of orders that should succeed | It is allowed wherever a lapse was: before the payee's firm is asked |
+| The campaign of restores | An exchange to an unknown payee got `quote_expired`, which the check allowed only of orders that should succeed | That was [bug 198](bug-198-an-unseen-quote-used-up-a-key.md). No such order may now get it |
 
 An earlier run had found that `/v1/orders` read an array as an object. That was mended.
 

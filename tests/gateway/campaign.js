@@ -100,7 +100,7 @@ function plan(number, firms, customers, random) {
   else if (flaw < 0.02) [request.to, mustFail] = ["nobody", "unknown_payee"];
   else if (flaw < 0.03) [request.amount, mustFail] = [(FUNDS[asset] * 9 + units / 100).toFixed(2), "insufficient_funds"];
   const copies = random() < 0.1 ? 2 : 1;
-  return { key: `r${number}`, sender: sender.name, payee: `c${payee}`, request, mustFail, mayFail: "quote_expired", copies, gateway: random.pick([0, 1]), heard: [] };
+  return { key: `r${number}`, sender: sender.name, payee: `c${payee}`, request, mustFail, copies, gateway: random.pick([0, 1]), heard: [] };
 }
 
 /** Each kind of fault comes once in a round, in a random order, at a random victim that is not down already. */

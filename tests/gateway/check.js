@@ -66,9 +66,8 @@ function checkAnswers(evidence, require) {
     if (!answer) continue;
     for (const other of others) require(isSame(other, answer), "final answers differ", `${key} in ${Object.keys(answer).filter((field) => !isDeepStrictEqual(other[field], answer[field]))}`);
     require(heard.every((other) => other.status !== "pending" || other.ledger_payment === answer.ledger_payment), "decided twice", key);
-    // A transfer is initiated before the payee's firm hears of it, so it or its quote can lapse before that firm has refused it.
-    const hasLapsed = answer.status === "expired" || (answer.code === "quote_expired" && request.asset !== request.payee_asset);
-    const lapsedFirst = hasLapsed && ["closed", "nobody"].includes(request.to);
+    // A transfer is initiated before the payee's firm hears of it, so it can lapse before that firm has refused it.
+    const lapsedFirst = answer.status === "expired" && ["closed", "nobody"].includes(request.to);
     require(answer.code === mustFail || lapsedFirst || (answer.code === mayFail && !mustFail), "refused wrongly, or not refused", `${key} ${answer.code ?? answer.status}`);
     if (answer.status !== "confirmed") continue;
     const found = applied.get(answer.ledger_payment);

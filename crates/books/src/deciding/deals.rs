@@ -98,6 +98,12 @@ fn place(draft: &mut Draft, placement: &Placement) -> Decided {
     let me = draft.books.head.address;
     let moved = placement.terms.as_ref().map(|it| net_of_moves(it, &me));
     stop_if(deal.net() != moved.unwrap_or_default(), Decision::Malformed)?;
+    // A quote that the client never saw must not use up its key.
+    let has_expired = (placement.terms.iter()).any(|it| it.expiry_ms <= draft.now_ms());
+    stop_if(
+        has_expired && placement.order.quote.is_none(),
+        Decision::Overtaken,
+    )?;
     let deadline_ms = deadline_ms(draft, &deal);
     let step = placement
         .terms

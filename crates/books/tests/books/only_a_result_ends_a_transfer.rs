@@ -306,3 +306,20 @@ fn an_authorization_of_other_terms_than_the_true_ones_credits_nothing() {
         (Is::Expired, [FUNDS, 0, 0])
     );
 }
+
+#[test]
+fn an_expired_quote_uses_up_a_key_only_if_the_client_gave_it() {
+    for (quote, expected) in [
+        (None, Decision::Overtaken),
+        (Some(Id([7; 16])), Decision::Recorded),
+    ] {
+        let mut it = Scene::new();
+        let Request::Order(mut placement) = it.net.remittance(NORTH, "k", "ann", EAST, usd(60))
+        else {
+            unreachable!()
+        };
+        placement.order.quote = quote;
+        placement.terms.as_mut().unwrap().expiry_ms = 1;
+        assert_eq!(it.would(NORTH, Request::Order(placement)), expected);
+    }
+}

@@ -65,6 +65,13 @@ impl Remittances {
                 .await
             {
                 Ok(plan) => Arc::new(plan),
+                // The firm's own desk may say so of a quote that the client never saw.
+                Err(error)
+                    if error.code == ErrorCode::QuoteExpired && remittance.quote.is_none() =>
+                {
+                    return Err(ErrorCode::TryLater
+                        .because("the desk's price ran out; send the same request again"));
+                }
                 Err(error) => return self.refuse(&it, error).await,
             };
             match self.initiate(&it, placement, &plan).await? {
