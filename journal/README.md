@@ -341,6 +341,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [196](bug-196-the-base-is-proved-by-any-quorum.md) | While it wrote its base, a sponsored firm believed any quorum |
 | [197](bug-197-a-watcher-outlives-a-fork.md) | A watcher outlives a fork |
 | [198](bug-198-an-unseen-quote-used-up-a-key.md) | A quote that the client never saw used up its key |
+| [199](bug-199-two-drawn-runs-stall.md) | Two drawn runs make no progress |
 
 ## Superseded
 

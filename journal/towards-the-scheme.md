@@ -43,6 +43,7 @@ An earlier run had found that `/v1/orders` read an array as an object. That was 
 
 ## Left out
 
+- 100,000 fresh seeds. Of the 8,000 that ran, [two failed](bug-199-two-drawn-runs-stall.md).
 - A verdict on 400 validators, an hour at the full rate, and the scheme on separate machines.
 - Removing each rule of the accounts' design from the code in turn. Eleven rules of payouts and merchants were tried so, and tests caught ten.
 - Finding a partner's URL on the ledger, so that a new firm needs no change to others' files.
