@@ -9,3 +9,4 @@
 **The mend.** The writer records nothing for such an order, which gets `try_later`. So does one whose quote the firm's own desk finds expired, though that has no test. The campaign no longer allows that answer for any remittance without a quote.
 
 **The test** is `an_expired_quote_uses_up_a_key_only_if_the_client_gave_it`, which failed before.
+The randomized test of copies had relied on the bug: it sent orders again with their first terms, and so got no answer after the mend. It now renews them, as a gateway does. Its seeds and assertions are the same.

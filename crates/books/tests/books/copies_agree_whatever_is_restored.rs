@@ -256,7 +256,14 @@ impl Run {
     fn heal(&mut self) {
         for ((firm, _), request) in &self.asked {
             let copy = self.processes.iter_mut().find(|it| it.firm == *firm);
-            copy.unwrap().requests.push(request.clone());
+            let mut request = request.clone();
+            // A gateway makes the terms anew for each try, and only a client's quote keeps its expiry.
+            if let Request::Order(it) = &mut request
+                && let (None, Some(terms)) = (it.order.quote, &mut it.terms)
+            {
+                terms.expiry_ms = u64::MAX;
+            }
+            copy.unwrap().requests.push(request);
         }
         let mut quiet = 0;
         for _ in 0..300 {
