@@ -64,7 +64,7 @@ for (const screen of Object.keys(SCREENS)) {
     await press(officer, "Audit log");
     await press(officer, "Check the whole log");
     assert.match(await officer.getByRole("status").innerText(), /The log is intact/);
-    assert.match((await rows(officer))[0], /token no-pay POST .*controls body: blocked=true/);
+    assert.match((await rows(officer))[0], /token no-pay POST .*controls form: {"blocked":"true"/);
     await isFitForAll(officer, "office-audit");
   });
 }

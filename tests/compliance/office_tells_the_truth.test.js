@@ -25,7 +25,7 @@ const button = (page, name) => page.getByRole("button", { name, exact: true });
 const press = (page, name) => Promise.all([page.waitForEvent("load", { timeout: 0 }), button(page, name).click({ timeout: 0 })]);
 const said = (page) => page.locator("main").innerText();
 /** What the audit log has for a route, beside the requests themselves. */
-const outcomes = async (route) => (await east.database.query(`SELECT detail FROM audit WHERE action LIKE 'POST /office/${route}'`)).map(({ detail }) => JSON.parse(detail)).filter(({ body }) => !body);
+const outcomes = async (route) => (await east.database.query(`SELECT detail FROM audit WHERE action LIKE 'POST /office/${route}'`)).map(({ detail }) => JSON.parse(detail)).filter(({ form }) => !form);
 
 /** The browser drops the first request when the second click comes. */
 async function doubleClick(page, name, gapMs) {

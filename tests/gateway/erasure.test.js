@@ -5,7 +5,7 @@ import { after, before, describe, test } from "node:test";
 
 import { Firm, http } from "./firms.js";
 import { sendCsv } from "./payouts.js";
-import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 import { whileStopped } from "./setbacks.js";
 
 const ANN = /Ann Ames|Ann Abbot|12025550101|12025550102|her rent|Annika/;
@@ -73,6 +73,33 @@ for (const kind of Object.keys(TABLES)) {
       await north.call("POST", "/v1/customers/cy/erasure", {});
       assert.deepEqual(await tablesWith(/Cy Cole|12025550133/), []);
       assert.match(JSON.stringify(await north.call("GET", "/v1/payments?customer=bea")), /Di Dunn/);
+    });
+
+    test("finds a phone number however it was typed, and what staff searched for is never logged", async () => {
+      await north.addCustomer("flo", { name: "Flo Fox", phone: "+12025550177" });
+      const headers = { authorization: `Bearer ${north.token}`, "content-type": "application/x-www-form-urlencoded" };
+      const post = (path, fields) => http(`${north.gateways[0].url}/office/${path}`, { method: "POST", headers, body: String(new URLSearchParams(fields)) });
+      for (const typed of ["+1 202 555 0177", "+1 (202) 555-0177", "+1\u00a0202\u00a0555\u20110177"]) {
+        await post("holds/none/void", { search: new URLSearchParams({ from: typed, reference: "Flo Fox" }) });
+        await post("reviews/none", { allow: "true", note: `rang ${typed} twice` });
+        await north.send("POST", "/v1/payments", usd("bea", typed, "1"), { key: "typed" });
+      }
+      const logged = async (pattern) => (await north.database.query("SELECT detail FROM audit")).filter(({ detail }) => pattern.test(detail.replace(/[0-9a-f]{32,}/g, "")));
+      assert.notDeepEqual(await logged(/0177/), []);
+      await north.call("POST", "/v1/customers/flo/erasure", {});
+      assert.deepEqual(await logged(/0177|Fox/), []);
+      assert.deepEqual((await north.call("GET", "/v1/audit/check")).problems, []);
+    });
+
+    test("is not repeated by a rebuild over what came later", async () => {
+      await north.addCustomer("gus", { name: "Gus Gone" });
+      await north.call("POST", "/v1/customers/gus/erasure", {});
+      await north.addCustomer("gus", { name: "Gus Back", phone: "+12025550188" });
+      await east.call("GET", "/v1/firms/north/payees/%2B12025550188");
+      await whileStopped(north, () => trellis("gateway", "rebuild", north.config));
+      await north.ready();
+      await eventually("no erasure is under way", async () => (await north.database.query("SELECT 1 FROM erasures")).length === 0);
+      assert.deepEqual([await tablesWith(/Gus Gone/), await tablesWith(/12025550188/)], [[], ["audit", "inquiries", "personal_details"]]);
     });
 
     test("is no cover for another change to the audit log", async () => {

@@ -30,10 +30,27 @@ pub fn is_phone(text: &str) -> bool {
     })
 }
 
+fn is_layout(letter: char) -> bool {
+    is_blank(letter) || matches!(letter, '-' | '\u{2010}'..='\u{2015}' | '(' | ')')
+}
+
+/// Whether `text` has all the digits of `phone` in a row, however they are spaced.
+pub fn has_phone(text: &str, phone: &str) -> bool {
+    let digits = phone.trim_start_matches('+');
+    let mut starts = digits
+        .chars()
+        .take(1)
+        .flat_map(|first| text.match_indices(first));
+    starts.any(|(start, _)| {
+        let rest = text[start..]
+            .chars()
+            .filter(|it| !is_layout(*it) && !matches!(it, '.' | '/'));
+        rest.take(digits.len()).eq(digits.chars())
+    })
+}
+
 /// `+1 (202) 555-0101` becomes `+12025550101`.
 pub fn phone_number(text: &str) -> Option<String> {
-    let is_layout =
-        |letter| is_blank(letter) || matches!(letter, '-' | '\u{2010}'..='\u{2015}' | '(' | ')');
     let phone = text.replace(is_layout, "");
     // In +44 (0)20 the zero is no part of the number.
     (is_phone(&phone) && !text.contains("(0)")).then_some(phone)

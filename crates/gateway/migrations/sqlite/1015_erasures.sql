@@ -4,6 +4,9 @@ CREATE TABLE erasures (
     PRIMARY KEY (customer, ledger)
 );
 
+-- Those that have been carried out. A rebuild posts them again, and must not take them for new ones.
+CREATE TABLE finished_erasures (customer TEXT NOT NULL, ledger INTEGER NOT NULL, PRIMARY KEY (customer, ledger));
+
 -- A remittance within the firm describes two customers, and erasing either deletes its details.
 ALTER TABLE personal_details ADD COLUMN other_customer TEXT;
 CREATE INDEX personal_details_by_other_customer ON personal_details (other_customer) WHERE other_customer IS NOT NULL;

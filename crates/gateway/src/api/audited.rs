@@ -18,6 +18,10 @@ impl Audited<'_> {
         self.write("body", json!(body)).await
     }
 
+    pub async fn begin_form(&self, fields: Value) -> Reply<()> {
+        self.write("form", fields).await
+    }
+
     /// The answer stands even if this cannot be written.
     pub async fn fail(&self, ApiError { code, .. }: &ApiError) {
         let outcome = if code.leaves_open() {

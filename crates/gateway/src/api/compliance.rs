@@ -11,6 +11,7 @@ use utoipa_axum::routes;
 
 use super::audited::Audited;
 use super::extract::{Caller, InPath, InQuery, Page, token_of};
+use super::forms;
 use super::state::{Reply, Routes, Shared, find};
 use crate::config::Scope;
 use crate::error::{ApiError, ErrorCode};
@@ -37,6 +38,7 @@ pub async fn audit_changes(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
+    let is_form = forms::is_posted(&request);
     let (parts, body) = request.into_parts();
     if !parts.method.is_safe() {
         api.policy.settled().await?;
@@ -62,7 +64,10 @@ pub async fn audit_changes(
         action: &action,
         key: key.as_ref().and_then(|key| key.to_str().ok()),
     };
-    audited.begin(&String::from_utf8_lossy(&body)).await?;
+    match is_form {
+        true => audited.begin_form(forms::as_logged(&body)).await?,
+        false => audited.begin(&String::from_utf8_lossy(&body)).await?,
+    }
     let body = unread.unwrap_or_else(|| body.into());
     let response = next.run(Request::from_parts(parts, body)).await;
     if let Some(error) = response.extensions().get() {

@@ -12,6 +12,8 @@ use serde_json::json;
 
 use super::compliance::InState;
 use super::extract::{Caller, IdempotencyKey, InPath, Page};
+use super::facts::outline;
+use super::fields::{new_key, read_limits};
 use super::forms::{Form, Posted};
 use super::layout::{count, filled, grouped, older, problem, show, table, time};
 use super::operations::status;
@@ -21,8 +23,8 @@ use crate::config::Scope;
 use crate::error::{ApiError, ErrorCode};
 use crate::http::REPLY_TIME;
 use crate::model::{
-    Amounts, Controls, Direction, Entry, EntryKind, PaymentStatus, RefundRequest, Review,
-    ReviewDecision, ReviewState,
+    Controls, Direction, Entry, EntryKind, PaymentStatus, RefundRequest, Review, ReviewDecision,
+    ReviewState,
 };
 
 const ROWS: usize = 50;
@@ -66,14 +68,17 @@ async fn reviews(api: Shared, caller: Caller, uri: Uri) -> Reply {
             a href={ "?state=" (word(other)) } aria-current=[(other == state).then_some("true")] { (text) }
         } }
         @if found.reviews.is_empty() { p.verdict { "There are none." } }
-        @for review in &found.reviews { (review_card(review, &caller.name)) }
+        @for review in &found.reviews { (review_card(review, &caller, "")) }
         @if let Some(next) = found.next { p { a href={ "?state=" (word(state)) "&cursor=" (next) } { "More" } } }
     };
     Ok(show(&api, "reviews", body, None).await)
 }
 
-fn review_card(review: &Review, viewer: &str) -> Markup {
-    let (proposal, is_own) = (&review.proposal, review.token.as_deref() == Some(viewer));
+fn review_card(review: &Review, viewer: &Caller, note: &str) -> Markup {
+    let (proposal, is_own) = (
+        &review.proposal,
+        review.token.as_deref() == Some(&viewer.name),
+    );
     let is_credit = proposal.direction == Direction::In;
     let may_refuse = matches!(review.state, ReviewState::Held | ReviewState::Screening);
     let may_allow = may_refuse || is_credit && review.state == ReviewState::Refused;
@@ -97,12 +102,12 @@ fn review_card(review: &Review, viewer: &str) -> Markup {
                     " at " (time(decided_ms)) " UTC. " bdi { (review.note.as_deref().unwrap_or_default()) }
                 }
             }
-            details { summary { "All that is known of it" } pre { (format!("{:#}", proposal.subject)) } }
-            @if may_allow {
+            details { summary { "All that is known of it" } (outline(&proposal.subject)) }
+            @if may_allow && viewer.needs(Scope::Review).is_ok() {
                 form.fields method="post" action={ "/office/reviews/" (review.id) } {
                     // Otherwise the Enter key would press Allow.
                     button disabled hidden {}
-                    label { "Note" input name="note" maxlength="200" required; }
+                    label { "Note" input name="note" value=(note) maxlength="200" required; }
                     @if !is_own { button name="allow" value="true" { "Allow" } }
                     @if may_refuse { button name="allow" value="false" { "Refuse" } }
                     @if is_own { span { "You asked for it, so someone else must allow it." } }
@@ -127,7 +132,12 @@ async fn decide(api: Shared, caller: Caller, InPath(id): InPath<String>, posted:
         posted: &posted,
     };
     let decided = api.orders.decide_review(&id, &caller.name, decision);
-    Ok(form.saved(decided.await.map(drop)).await)
+    let Err(error) = decided.await else {
+        return Ok(form.done());
+    };
+    let card = |review| review_card(&review, &caller, posted.get("note"));
+    let filled = api.books.review(&id).await.map(card);
+    Ok(form.not_done(error, filled.unwrap_or_default()).await)
 }
 
 #[derive(Deserialize)]
@@ -213,7 +223,7 @@ fn entry_row(entry: &Entry, refund: Option<&PaymentStatus>, key_prefix: &str) ->
                 (EntryKind::RemittanceReceived, Some(PaymentStatus::Confirmed)) => "refunded",
                 (EntryKind::RemittanceReceived, Some(_)) => "being refunded",
                 (EntryKind::RemittanceReceived, None) => form method="post" action={ "/office/remittances/" (entry.reference) "/refund" } {
-                    input type="hidden" name="key" value={ (key_prefix) "office-" (hex::encode(rand::random::<[u8; 16]>())) };
+                    input type="hidden" name="key" value={ (key_prefix) (new_key()) };
                     input name="reason" aria-label="Reason for the refund" placeholder="Reason" size="12" maxlength="200" required;
                     button { "Refund" }
                 },
@@ -248,26 +258,11 @@ async fn control(
             serde_json::from_str(shown).map_err(|error| ErrorCode::BadRequest.because(error))?;
         let controls = Controls {
             blocked: read_bool(blocked)?,
-            daily_limits: read_limits(daily_limits)?,
+            daily_limits: read_limits(daily_limits, &api.books.assets().codes())?,
         };
         api.orders.set_controls(&id, &controls, Some(&shown)).await
     };
     Ok(customers_form(&api, &id, &posted).saved(save.await).await)
-}
-
-/// Such as `500 USD, 60000 KES`.
-fn read_limits(text: &str) -> Reply<Amounts> {
-    let mut limits = Amounts::new();
-    for limit in text.split(',').filter(|limit| !limit.trim().is_empty()) {
-        let [amount, asset] = Vec::from_iter(limit.split_whitespace())[..] else {
-            return Err(ErrorCode::BadRequest
-                .because("limits are written like 500 USD, 60000 KES, with no comma in a number"));
-        };
-        if limits.insert(asset.into(), amount.into()).is_some() {
-            return Err(ErrorCode::BadRequest.because(format!("{asset} has two limits; give one")));
-        }
-    }
-    Ok(limits)
 }
 
 fn read_bool(text: &str) -> Reply<bool> {
@@ -311,10 +306,10 @@ async fn refund(
                 .get(&reference)
             {
                 Some(status) => *status,
-                None => return Ok(form.not_done(error).await),
+                None => return Ok(form.not_done(error, html! {}).await),
             }
         }
-        Err(error) => return Ok(form.not_done(error).await),
+        Err(error) => return Ok(form.not_done(error, html! {}).await),
     };
     Ok(form.refunded(status).await)
 }

@@ -7,6 +7,7 @@ use axum::extract::{FromRequest, Request};
 use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Redirect, Response};
 use maud::{Markup, html};
+use serde_json::Value;
 
 use super::layout::{problem, show, undecided};
 use super::state::Api;
@@ -24,6 +25,12 @@ pub async fn finish(answering: impl Future<Output = Response> + Send + 'static) 
         Ok(response) => response,
         Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
     }
+}
+
+/// What the audit log keeps of a form: its fields as they were typed, with no escapes that could hide a phone number from an
+/// erasure. The field `search` only says which list to go back to, and may name anybody, so it is left out.
+pub fn as_logged(body: &[u8]) -> Value {
+    Value::from_iter(form_urlencoded::parse(body).filter(|(name, _)| name != "search"))
 }
 
 /// The fields of a form that was posted.
@@ -53,6 +60,11 @@ impl Posted {
         Ok(names.map(|name| self.0[name].as_str()))
     }
 
+    /// Empty if there is no such field.
+    pub fn get(&self, name: &str) -> &str {
+        self.0.get(name).map_or("", String::as_str)
+    }
+
     /// A button that posts the same form to the same address, which does nothing twice.
     fn again(&self) -> Markup {
         html! {
@@ -73,10 +85,16 @@ pub struct Form<'a> {
 }
 
 impl Form<'_> {
+    /// For a form into which nothing is typed.
     pub async fn saved(&self, outcome: Result<(), ApiError>) -> Response {
+        self.saved_or(outcome, html! {}).await
+    }
+
+    /// A refusal is shown above `filled`, which is the form with what was typed into it.
+    pub async fn saved_or(&self, outcome: Result<(), ApiError>, filled: Markup) -> Response {
         match outcome {
             Ok(()) => self.done(),
-            Err(error) => self.not_done(error).await,
+            Err(error) => self.not_done(error, filled).await,
         }
     }
 
@@ -98,7 +116,7 @@ impl Form<'_> {
         self.say(body, None).await
     }
 
-    pub async fn not_done(&self, error: ApiError) -> Response {
+    pub async fn not_done(&self, error: ApiError, filled: Markup) -> Response {
         let body = html! {
             @if error.code == ErrorCode::Held {
                 p.verdict role="status" { "Nothing is paid yet, because of a " a href="/office/reviews" { "review" } ": " (error.message) "." }
@@ -107,6 +125,7 @@ impl Form<'_> {
                 (self.posted.again())
             } @else {
                 (problem(&error))
+                (filled)
             }
         };
         (Extension(error.clone()), self.say(body, Some(error)).await).into_response()

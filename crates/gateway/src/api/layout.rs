@@ -4,14 +4,14 @@ use axum::extract::{Query, Request};
 use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::http::{HeaderValue, StatusCode, Uri};
 use axum::response::{Html, IntoResponse, Response};
-use maud::{DOCTYPE, Markup, html};
+use maud::{DOCTYPE, Markup, PreEscaped, html};
 use serde::de::DeserializeOwned;
 
 use super::operations::status;
 use super::state::Api;
 use crate::clock::timestamp;
 use crate::error::{ApiError, ErrorCode};
-use crate::model::{Day, Status};
+use crate::model::{Day, Status, name_of};
 use crate::typed::is_direction_control;
 
 const POLICY: &str = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; frame-ancestors 'none'";
@@ -159,17 +159,45 @@ impl Reader {
     }
 }
 
-/// The first `text_columns` hold text, and the rest numbers. On a narrow screen it scrolls by itself.
+/// The first `text_columns` hold text, and the rest numbers. On a narrow screen each row is a card.
 pub fn table(caption: &str, text_columns: usize, heads: &[&str], rows: Markup) -> Markup {
     html! {
         h2 { (caption) }
         div.scrolls role="region" aria-label=(caption) tabindex="0" {
             table {
                 thead { tr { @for (place, head) in heads.iter().enumerate() { th.number[place >= text_columns] scope="col" { (head) } } } }
-                tbody { (rows) }
+                tbody { (labelled(rows, heads)) }
             }
         }
     }
+}
+
+/// Gives each cell its column's name, which a card shows beside it. maud has escaped every `<` that is not a tag's.
+fn labelled(rows: Markup, heads: &[&str]) -> Markup {
+    let (mut shown, mut left) = (String::new(), heads.iter());
+    for piece in rows.0.split_inclusive('<') {
+        let name_length = piece.find([' ', '>']).unwrap_or_default();
+        let (tag, rest) = piece.split_at(name_length);
+        shown += tag;
+        if tag == "tr" {
+            left = heads.iter();
+        } else if matches!(tag, "td" | "th")
+            && let Some(head) = left.next()
+        {
+            shown += &format!(" data-label=\"{}\"", html! { (head) }.0);
+        }
+        shown += rest;
+    }
+    PreEscaped(shown)
+}
+
+/// A variant's name in the API, with spaces.
+pub fn words(variant: impl serde::Serialize) -> String {
+    name_of(variant).replace('_', " ")
+}
+
+pub fn customer_link(id: &str) -> Markup {
+    html! { a href={ "/office/customers?customer=" (id) } { (id) } }
 }
 
 pub fn number(amount: &str) -> Markup {

@@ -7,9 +7,9 @@ use axum::http::Uri;
 use axum::response::Response;
 use axum::routing::{get, post};
 use maud::{Markup, html};
-use serde::Serialize;
 
 use super::extract::{Caller, IdempotencyKey, InPath, Page};
+use super::fields::{choice, days, field, new_key, read_amount};
 use super::forms::{Form, Posted};
 use super::layout::{filled, grouped, older, problem, show, table, time};
 use super::operations::status;
@@ -20,8 +20,7 @@ use crate::config::Scope;
 use crate::error::ApiError;
 use crate::http::REPLY_TIME;
 use crate::model::{
-    Day, HoldStatus, IncomingPayment, IntentKind, PaidBy, RefundRequest, RequestToPayStatus,
-    name_of,
+    HoldStatus, IncomingPayment, IntentKind, PaidBy, RefundRequest, RequestToPayStatus, name_of,
 };
 
 const ROWS: usize = 50;
@@ -197,7 +196,7 @@ fn incoming_row(list: &List, payment: &IncomingPayment, key_prefix: &str) -> Mar
             @if is_any(&payment.refunded) { (grouped(&payment.refunded)) " refunded" }
             @if let Some(id) = payment.id.as_ref().filter(|_| is_any(&payment.refundable)) {
                 (list.action(format!("/office/incoming/{id}/refund"), html! {
-                    input type="hidden" name="key" value={ (key_prefix) "office-" (hex::encode(rand::random::<[u8; 16]>())) };
+                    input type="hidden" name="key" value={ (key_prefix) (new_key()) };
                     input name="amount" aria-label="Amount to refund" placeholder="Amount" size="5" required;
                     input name="reason" aria-label="Reason for the refund" placeholder="Reason" size="5" maxlength="200" required;
                     button { "Refund" }
@@ -215,7 +214,7 @@ async fn requests(api: Shared, caller: Caller, uri: Uri) -> Reply {
     let fields = html! {
         (field("Payee's id or phone", "to", &filter.to))
         (field("Reference", "reference", &filter.reference))
-        (statuses(["open", "paid", "cancelled", "expired"], filter.status))
+        (choice("Status", "status", &["open", "paid", "cancelled", "expired"], filter.status))
         (days(filter.first_day, filter.last_day))
     };
     let found = api
@@ -257,7 +256,7 @@ async fn holds(api: Shared, caller: Caller, uri: Uri) -> Reply {
         (field("Payer's id or phone", "from", &filter.from))
         (field("Payee's id or phone", "to", &filter.to))
         (field("Reference", "reference", &filter.reference))
-        (statuses(["open", "captured", "voided", "expired"], filter.status))
+        (choice("Status", "status", &["open", "captured", "voided", "expired"], filter.status))
         (days(filter.first_day, filter.last_day))
     };
     let found = api
@@ -336,25 +335,6 @@ async fn refusals(api: Shared, caller: Caller, uri: Uri) -> Reply {
     .await
 }
 
-fn field(label: &str, name: &str, value: &Option<String>) -> Markup {
-    html! { label { (label) input name=(name) size="16" value=[value]; } }
-}
-
-fn days(first: Option<Day>, last: Option<Day>) -> Markup {
-    html! { div.days {
-        label { "First day (UTC)" input type="date" name="first_day" value=[first]; }
-        label { "Last day (UTC)" input type="date" name="last_day" value=[last]; }
-    } }
-}
-
-fn statuses(all: [&str; 4], chosen: impl Serialize) -> Markup {
-    let chosen = name_of(chosen);
-    html! { label { "Status" select name="status" {
-        option value="" { "any" }
-        @for status in all { option selected[chosen == status] { (status) } }
-    } } }
-}
-
 fn when_and_how_much(time_ms: u64, amount: &str, asset: &str) -> Markup {
     html! { th scope="row" { (time(time_ms)) } td { (grouped(amount)) " " (asset) } }
 }
@@ -392,7 +372,7 @@ async fn refund(api: Shared, caller: Caller, InPath(id): InPath<String>, posted:
     IdempotencyKey::check(key)?;
     let form = form(&api, &caller, &posted, INCOMING, search)?;
     let request = RefundRequest {
-        amount: Some(amount.trim().into()),
+        amount: Some(read_amount(amount)?),
         reason: Some(reason.into()),
         ..RefundRequest::default()
     };
@@ -401,7 +381,7 @@ async fn refund(api: Shared, caller: Caller, InPath(id): InPath<String>, posted:
         .refund(&caller.name, key, &id, &request, REPLY_TIME);
     Ok(match answer.await {
         Ok(payment) => form.refunded(payment.status).await,
-        Err(error) => form.not_done(error).await,
+        Err(error) => form.not_done(error, html! {}).await,
     })
 }
 

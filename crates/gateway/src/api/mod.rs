@@ -8,6 +8,8 @@ mod compliance_pages;
 mod customers;
 mod events;
 mod extract;
+mod facts;
+mod fields;
 mod forms;
 mod layout;
 mod merchant_pages;

@@ -11,7 +11,9 @@ use maud::{Markup, html};
 
 use super::extract::{Caller, InPath, Page};
 use super::forms::{Form, Posted};
-use super::layout::{count, filled, grouped, number, older, show, table, time};
+use super::layout::{
+    count, customer_link, filled, grouped, number, older, show, table, time, words,
+};
 use super::parameters::taking;
 use super::payouts::{PayoutFilter, RowFilter, action_named, report, steer};
 use super::state::{Api, Shared};
@@ -106,7 +108,7 @@ async fn payout(api: Shared, caller: Caller, InPath(id): InPath<String>, uri: Ur
 fn summary(it: &Payout) -> Markup {
     let has_ended = matches!(it.status, PayoutStatus::Completed | PayoutStatus::Cancelled);
     html! {
-        h2 { (grouped(&it.amount)) " " (it.asset) " from " a href={ "/office/customers?customer=" (it.from) } { (it.from) } }
+        h2 { (grouped(&it.amount)) " " (it.asset) " from " (customer_link(&it.from)) }
         p role="status" {
             strong { "It is " (words(it.status)) "." } " "
             (grouped(&it.rows.paid.to_string())) " of " (count(it.rows.total.into(), "row")) " paid, which is " (grouped(&it.paid_amount)) " " (it.asset) ". "
@@ -178,10 +180,6 @@ fn line(row: &PayoutRow, own_firm: &str) -> Markup {
             td.number { (grouped(&item.amount)) @if let Some(asset) = &item.payee_asset { " into " (asset) } }
         }
     }
-}
-
-fn words(status: impl serde::Serialize) -> String {
-    name_of(status).replace('_', " ")
 }
 
 async fn act(api: Shared, caller: Caller, InPath(id): InPath<String>, posted: Posted) -> Reply {

@@ -91,6 +91,7 @@ impl Books {
             customers: lost(&mut session).await?,
         });
         let mut session = self.database.write().await?.unhurried();
+        super::erasures::forget_those_of_lost_ledgers(&mut session).await?;
         session.execute("DELETE FROM former_rows", vec![]).await
     }
 }

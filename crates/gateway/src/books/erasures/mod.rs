@@ -1,6 +1,6 @@
 //! Finishing an erasure. Its posting deletes the customer's own rows, but names and phone numbers are also in two logs that have no
 //! index by customer: the audit log, and whom partners asked about. Those are gone through here, a page at a time, so that no
-//! payment waits. A restored database posts the erasure again, and so does this again too.
+//! payment waits. A restored database posts the erasure again, and so does this again too. A rebuild, which keeps both logs, does not.
 
 mod redaction;
 
@@ -40,9 +40,17 @@ pub async fn begin(session: &mut Session, erased: &[(Text, u64)]) -> Result<()> 
     let row = |(customer, ledger): &(Text, u64)| json!({ "customer": customer, "ledger": ledger });
     let sql = "INSERT INTO erasures SELECT customer, ledger,
         COALESCE((SELECT string_agg(phone, ' ') FROM personal_details AS kept WHERE kept.customer = given.customer), ''),
-        0, (SELECT COALESCE(MAX(sequence), 0) FROM audit) FROM given WHERE true ON CONFLICT DO NOTHING";
+        0, (SELECT COALESCE(MAX(sequence), 0) FROM audit) FROM given
+        WHERE NOT EXISTS (SELECT 1 FROM finished_erasures AS done WHERE done.customer = given.customer AND done.ledger = given.ledger)
+        ON CONFLICT DO NOTHING";
     let rows = Vec::from_iter(erased.iter().map(row));
     session.execute_given("erasures", &rows, sql).await
+}
+
+/// For books that have been rebuilt. A restarted network uses the numbers of its lost ledgers again, perhaps for a new erasure.
+pub async fn forget_those_of_lost_ledgers(session: &mut Session) -> Result<()> {
+    let sql = "DELETE FROM finished_erasures WHERE ledger > (SELECT ledger FROM posted_head)";
+    session.execute(sql, vec![]).await
 }
 
 impl Books {
@@ -134,6 +142,9 @@ impl Unfinished {
             let names = vec![self.customer.as_str().into(), phone.into()];
             session.execute(sql, names).await?;
         }
+        let sql = "INSERT INTO finished_erasures VALUES ($1, $2) ON CONFLICT DO NOTHING";
+        let finished = vec![self.customer.as_str().into(), self.ledger.into()];
+        session.execute(sql, finished).await?;
         let sql = "DELETE FROM erasures WHERE customer = $1 AND ledger = $2";
         session.execute(sql, params).await
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde_json::Value;
 
 use crate::model::{AuditEntry, is_phone};
+use crate::typed::{has_phone, phone_number};
 
 const ERASED: &str = "(erased)";
 /// The fields that name one of the firm's customers.
@@ -18,6 +19,9 @@ const PERSONAL: [&str; 6] = [
     "originator",
     "beneficiary",
 ];
+
+/// The fields in which staff write what they like, about anybody.
+const TYPED: [&str; 3] = ["form", "reason", "note"];
 
 pub struct Subject {
     firm: String,
@@ -55,12 +59,9 @@ impl Subject {
             entry.action = format!("{route}?{}", self.redact_query(query));
         }
         // A client may escape any character.
-        let signs = self
-            .phones
-            .iter()
-            .map(|it| it.trim_start_matches('+'))
-            .chain([&*self.id, "\\u"]);
-        let is_mentioned = signs.into_iter().any(|it| entry.detail.contains(it));
+        let signs = [&*self.id, "\\u"];
+        let is_mentioned =
+            signs.iter().any(|it| entry.detail.contains(it)) || self.has_number(&entry.detail);
         if (is_about || is_mentioned)
             && let Some(detail) = self.redact_text(&entry.detail, is_about)
         {
@@ -69,15 +70,27 @@ impl Subject {
     }
 
     fn is_named(&self, name: &str) -> bool {
-        name == self.id || self.phones.contains(name)
+        name == self.id || phone_number(name).is_some_and(|it| self.phones.contains(&it))
     }
 
-    /// A query or a form loses the values that have one of the numbers, however often its plus sign was escaped.
+    fn has_number(&self, text: &str) -> bool {
+        self.phones.iter().any(|it| has_phone(text, it))
+    }
+
+    fn redact_typed(&self, value: &mut Value) {
+        match value {
+            Value::String(text) if self.has_number(text) => *text = ERASED.into(),
+            Value::Object(fields) => fields.values_mut().for_each(|it| self.redact_typed(it)),
+            _ => {}
+        }
+    }
+
+    /// A query loses the values that have one of the numbers. So does a form that an earlier version logged as it came.
     fn redact_query(&self, query: &str) -> String {
         let redact = |pair: &str| {
-            let mut numbers = self.phones.iter().map(|it| it.trim_start_matches('+'));
+            let mut decoded = form_urlencoded::parse(pair.as_bytes());
             match pair.split_once('=') {
-                Some((name, value)) if numbers.any(|it| value.contains(it)) => {
+                Some((name, _)) if decoded.any(|(_, value)| self.has_number(&value)) => {
                     format!("{name}={ERASED}")
                 }
                 _ => pair.into(),
@@ -126,6 +139,9 @@ impl Subject {
                 *body = self.redact_text(body, is_about).unwrap_or(body.clone());
             } else {
                 self.redact_value(value, false);
+            }
+            if TYPED.contains(&&**field) {
+                self.redact_typed(value);
             }
         }
     }

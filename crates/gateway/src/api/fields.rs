@@ -1,0 +1,79 @@
+//! The fields that the pages' forms share, and how what was typed into them is read.
+
+use maud::{Markup, html};
+use serde::Serialize;
+
+use super::layout::grouped;
+use crate::error::{ErrorCode, Reply};
+use crate::model::{Amounts, Day, name_of};
+use crate::typed::trimmed;
+
+pub fn field(label: &str, name: &str, value: &Option<String>) -> Markup {
+    html! { label { (label) input name=(name) size="16" value=[value]; } }
+}
+
+pub fn days(first: Option<Day>, last: Option<Day>) -> Markup {
+    html! { div.days {
+        label { "First day (UTC)" input type="date" name="first_day" value=[first]; }
+        label { "Last day (UTC)" input type="date" name="last_day" value=[last]; }
+    } }
+}
+
+/// One of `all`, which are names of variants in the API, or any.
+pub fn choice(label: &str, name: &str, all: &[&str], chosen: impl Serialize) -> Markup {
+    let chosen = name_of(chosen);
+    html! { label { (label) select name=(name) {
+        option value="" { "any" }
+        @for it in all { option value=(it) selected[chosen == *it] { (it.replace('_', " ")) } }
+    } } }
+}
+
+/// The idempotency key for a form that moves money.
+pub fn new_key() -> String {
+    format!("office-{}", hex::encode(rand::random::<[u8; 16]>()))
+}
+
+/// Takes commas only where a page would print them, since `1,50` may mean one and a half.
+pub fn read_amount(text: &str) -> Reply<String> {
+    let text = trimmed(text);
+    let plain = text.replace(',', "");
+    if plain == text || text.is_ascii() && !text.starts_with('0') && grouped(&plain) == text {
+        return Ok(plain);
+    }
+    Err(ErrorCode::BadRequest.because(format!(
+        "{text:?} is no amount; write it like 1,250.50 or 1250.50"
+    )))
+}
+
+/// Such as `500 usd, 60,000 KES`, where the assets' `codes` are USD and KES.
+pub fn read_limits(text: &str, codes: &[String]) -> Reply<Amounts> {
+    let (mut limits, mut rest) = (Amounts::new(), trimmed(text));
+    while !rest.is_empty() {
+        let unreadable = || ErrorCode::BadRequest.because("write limits like 500 USD, 60,000 KES");
+        let (amount, after) = rest
+            .split_once(char::is_whitespace)
+            .ok_or_else(unreadable)?;
+        let (asset, after) = after.split_once(',').unwrap_or((after, ""));
+        let asset = trimmed(asset);
+        let alike = Vec::from_iter(codes.iter().filter(|it| it.eq_ignore_ascii_case(asset)));
+        let asset = if let [code] = alike[..] { code } else { asset };
+        if limits.insert(asset.into(), read_amount(amount)?).is_some() {
+            return Err(ErrorCode::BadRequest.because(format!("{asset} has two limits; give one")));
+        }
+        rest = trimmed(after);
+    }
+    Ok(limits)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_comma_that_may_be_a_decimal_point_is_refused() {
+        assert_eq!(read_amount(" 1,250,000.50").unwrap(), "1250000.50");
+        for text in ["1,50", "0,500", "1.000,50", "1000,000", ",500", "1,€€"] {
+            assert!(read_amount(text).is_err(), "{text}");
+        }
+    }
+}
