@@ -180,8 +180,10 @@ for (const [kind, own, other] of [["PostgreSQL", "north", "east"], ["SQLite", "e
       await page.getByLabel("Customer's id or phone").fill("+12025550101");
       await page.getByLabel("Other firm").fill(other);
       await press("Search");
-      await page.getByText("Lakeside School Ltd").waitFor();
+      await page.waitForURL(/firm=/);
       assert.match((await rows(page)).join("|"), new RegExp(`^[^|]* maria school at ${other} confirmed 40.19 USD 5,000.00 KES$`));
+      await page.getByRole("rowheader").getByRole("link").click();
+      await page.getByText("Lakeside School Ltd").first().waitFor();
       await isFitForAll(page, "office-payment");
 
       await link("Statements");

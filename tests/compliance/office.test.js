@@ -33,17 +33,17 @@ for (const screen of Object.keys(SCREENS)) {
 
     await clerk.getByLabel("Customer's id or phone").fill(id);
     await press(clerk, "Show");
-    assert.match(await clerk.getByRole("status").innerText(), /is not blocked. It has 2,575.00 USD, of which 75.00 is under review/);
+    assert.match(await clerk.getByRole("status").innerText(), /is not blocked.\nThey have 2,575.00 USD, of which 75.00 is under review/);
     await isFitForAll(clerk, "office-customer");
-    const large = clerk.getByRole("row", { name: "2,500.00 USD" });
-    await large.getByLabel("Reason").fill("sent twice");
-    await press(clerk, "Refund", large);
+    await clerk.getByRole("row", { name: "2,500.00 USD" }).getByRole("link", { name: "Refund" }).click();
+    await clerk.getByLabel("Reason").fill("sent twice");
+    await press(clerk, "Refund");
     assert.match(await clerk.getByRole("status").innerText(), /Nothing is paid yet/);
     await press(clerk, "Reviews");
     assert.equal(await clerk.getByRole("article").last().getByRole("button", { name: "Allow" }).count(), 0);
 
     await press(officer, "Reviews");
-    assert.match((await officer.getByRole("article").allInnerTexts()).join(), /75.00 USD to[^]*(<b>markup<\/b> about|one on) a list[^]*2,500.00 USD from[^]*needs a second approver/);
+    assert.match((await officer.getByRole("article").allInnerTexts()).join(), /75.00 USD to[^]*(<b>markup<\/b> about|one on) a list[^]*from Maria Lopez at north[^]*2,500.00 USD from[^]*needs a second approver/);
     await isFitForAll(officer, "office-reviews");
     for (const verdict of ["Refuse", "Allow"]) {
       const card = officer.getByRole("article").first();
@@ -54,7 +54,7 @@ for (const screen of Object.keys(SCREENS)) {
     assert.equal(await officer.getByRole("article").count(), 0);
     await north.receiver.expect("refund.received", ({ refund_of }) => refund_of === sent.id);
 
-    await eventually("it shows", async () => (await officer.goto(`${url}/office/customers?customer=${id}`), (await rows(officer)).join().includes("2,500.00 USD remittance received north refunded")));
+    await eventually("it shows", async () => (await officer.goto(`${url}/office/customers?customer=${id}`), (await rows(officer)).join().includes("2,500.00 USD remittance received Maria Lopez at north 2,500.00 refunded")));
     await officer.getByLabel("Payments").selectOption("blocked");
     await officer.getByLabel("daily limits").fill("300 USD");
     await press(officer, "Save");
@@ -64,7 +64,7 @@ for (const screen of Object.keys(SCREENS)) {
     await press(officer, "Audit log");
     await press(officer, "Check the whole log");
     assert.match(await officer.getByRole("status").innerText(), /The log is intact/);
-    assert.match((await rows(officer))[0], /token no-pay POST .*controls form: {"blocked":"true"/);
+    assert.match((await rows(officer))[0], new RegExp(`token no-pay Asked to block ${id}, with the daily limits 300 USD`));
     await isFitForAll(officer, "office-audit");
   });
 }
@@ -86,7 +86,7 @@ test("a customer's page says which of its assets an issuer has frozen", async (t
   await east.receiver.expect("address.frozen", ({ customer }) => customer === "kamau");
   for (const screen of Object.values(SCREENS)) {
     const clerk = await openOffice(t, browser, `${east.gateways[0].url}/office/customers?customer=kamau`, east.token, screen);
-    assert.deepEqual((await clerk.locator("main").innerText()).match(/frozen its \w+/g), ["frozen its KES"]);
+    assert.deepEqual((await clerk.locator("main").innerText()).match(/frozen their \w+/g), ["frozen their KES"]);
     await isFitForAll(clerk, "office-frozen");
   }
 });

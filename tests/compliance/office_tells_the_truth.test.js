@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { after, before, describe, test } from "node:test";
 
-import { SCREENS, isFitForAll, launchBrowser, openOffice, rows } from "../gateway/browser.js";
+import { SCREENS, isFitForAll, launchBrowser, openOffice } from "../gateway/browser.js";
 import { Firm, http } from "../gateway/firms.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "../gateway/processes.js";
 
@@ -34,10 +34,18 @@ async function doubleClick(page, name, gapMs) {
   await loaded;
 }
 
+/** Returns the path of its entry's page. */
 async function withRemittance(id) {
   await east.addCustomer(id);
   await north.settle("/v1/remittances", { from: "maria", firm: "east", to: id, amount: "10", asset: "USD" });
-  return (await east.receiver.expect("remittance.received", ({ customer }) => customer === id)).reference;
+  const { cursor } = await east.receiver.expect("remittance.received", ({ customer }) => customer === id);
+  return `customers/${id}/entries/${cursor}`;
+}
+
+async function isRefundedOnce(page, id) {
+  assert.match(await said(page), /The refund is confirmed/);
+  const { entries } = await east.call("GET", `/v1/customers/${id}/history`);
+  assert.deepEqual(entries.map(({ amount, kind }) => `${amount} ${kind}`), ["-10.00 refund_sent", "10.00 remittance_received"]);
 }
 
 async function download(page) {
@@ -68,12 +76,12 @@ test("a double click on Save says what was saved, and the audit log has no failu
 
 test("a double click on Refund refunds once, and says so", async (t) => {
   for (const gapMs of [5, 20, 80]) {
-    const [id, reference] = [`bea-${gapMs}`, await withRemittance(`bea-${gapMs}`)];
-    const page = await open(t, `customers?customer=${id}`);
+    const [id, entry] = [`bea-${gapMs}`, await withRemittance(`bea-${gapMs}`)];
+    const page = await open(t, entry);
     await page.getByLabel("Reason").fill("sent twice");
     await doubleClick(page, "Refund", gapMs);
-    assert.match((await rows(page)).join("|"), /^[^|]*-10.00 USD refund sent[^|]*\|[^|]*remittance received north refunded$/);
-    assert.deepEqual(await outcomes(`remittances/${reference}/refund`), []);
+    await isRefundedOnce(page, id);
+    assert.deepEqual(await outcomes(entry), []);
   }
 });
 
@@ -138,9 +146,9 @@ test("a browser without a token is asked for one, and is told nothing about the 
 
 describe("while the network stands still", () => {
   test("a block and a refund are undecided, a report cannot be shown, and each page says so", async (t) => {
-    const reference = await withRemittance("eve");
+    const entry = await withRemittance("eve");
     await east.addCustomer("fay");
-    const [refund, block, report] = await Promise.all(["customers?customer=eve", "customers?customer=fay", "reconciliation"].map((path) => open(t, path)));
+    const [refund, block, report] = await Promise.all([entry, "customers?customer=fay", "reconciliation"].map((path) => open(t, path)));
     await refund.getByLabel("Reason").fill("not hers");
     await block.getByLabel("Payments").selectOption("blocked");
     const signal = (name) => Promise.all(network.nodes.map((node) => node.signal(name)));
@@ -162,8 +170,8 @@ describe("while the network stands still", () => {
     await press(block, "Send it again");
     assert.match(await said(block), /fay is blocked/);
     await press(refund, "Send it again");
-    assert.match((await rows(refund)).join("|"), /^[^|]*-10.00 USD refund sent[^|]*\|[^|]*remittance received north refunded$/, await said(refund));
+    await isRefundedOnce(refund, "eve");
     await north.receiver.expect("refund.received", ({ details }) => details.reason === "not hers");
-    assert.deepEqual([await outcomes(`remittances/${reference}/refund`), await outcomes("customers/fay/controls")], Array(2).fill([{ undecided: "try_later" }]));
+    assert.deepEqual([await outcomes(entry), await outcomes("customers/fay/controls")], Array(2).fill([{ undecided: "try_later" }]));
   });
 });

@@ -33,6 +33,7 @@ export async function isFitForAll(page, name) {
   const { width } = page.viewportSize();
   if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}-${width}.png`), fullPage: true, caret: "initial" });
   assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= width, `${name} scrolls sideways`);
+  assert.ok(await page.locator(".scrolls").evaluateAll((all) => all.every((it) => it.scrollWidth <= it.clientWidth)), `a table of ${name} is cut off`);
   await page.evaluate(axe.source);
   const { violations } = await page.evaluate(() => axe.run({ preload: false }));
   assert.deepEqual(violations.map(({ id, nodes }) => `${name}: ${id}: ${nodes[0].html}`), []);

@@ -79,7 +79,7 @@ for (const kind of Object.keys(TABLES)) {
       await north.addCustomer("flo", { name: "Flo Fox", phone: "+12025550177" });
       const headers = { authorization: `Bearer ${north.token}`, "content-type": "application/x-www-form-urlencoded" };
       const post = (path, fields) => http(`${north.gateways[0].url}/office/${path}`, { method: "POST", headers, body: String(new URLSearchParams(fields)) });
-      for (const typed of ["+1 202 555 0177", "+1 (202) 555-0177", "+1\u00a0202\u00a0555\u20110177"]) {
+      for (const typed of ["+1 202 555 0177", "1 (202) 555-0177", "+1\u00a0202\u00a0555\u20110177"]) {
         await post("holds/none/void", { search: new URLSearchParams({ from: typed, reference: "Flo Fox" }) });
         await post("reviews/none", { allow: "true", note: `rang ${typed} twice` });
         await north.send("POST", "/v1/payments", usd("bea", typed, "1"), { key: "typed" });

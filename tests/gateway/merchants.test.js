@@ -258,10 +258,14 @@ test("staff find an incoming payment by its reference and refund a part, cancel 
       await isFitForAll(page, name.toLowerCase().replace(" ", "-"));
     };
     await search("Incoming payments");
-    await page.getByLabel("Amount to refund").fill("2.50");
-    await page.getByLabel("Reason for the refund").fill("scratched");
+    await page.getByRole("link", { name: "Refund" }).click();
+    await page.getByLabel("Amount").fill("2.50");
+    await page.getByLabel("Reason").fill("scratched");
     await page.getByRole("button", { name: "Refund" }).dblclick({ delay: 20 });
-    await shows(new RegExp(`^[^\\n]* 10.00 USD ${shop} east ${reference} 2.50 refunded Refund$`));
+    await page.getByText("The refund is confirmed").waitFor();
+    await page.getByRole("link", { name: "Merchants" }).click();
+    await search("Incoming payments");
+    await shows(new RegExp(`^[^\\n]* 10.00 USD remittance ${shop} Ann at east ${reference} 2.50 refunded Refund$`));
     await search("Payment requests");
     await page.getByRole("button", { name: "Cancel" }).click();
     await shows(/USD cancelled .*\n.*USD paid 10.00 from east/);

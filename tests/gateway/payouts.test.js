@@ -163,10 +163,11 @@ nobody;16;south;;;;
         await until(north, payout, ({ rows, delays }) => rows.paid === 1 && delays);
         const [{ payment }] = await rowsOf(north, payout);
         const headers = { authorization: `Bearer ${north.token}`, "content-type": "application/x-www-form-urlencoded" };
-        const body = String(new URLSearchParams({ search: "", key: `${payout.id}·2·1`, amount: "900", reason: "none" }));
+        const body = String(new URLSearchParams({ payment, key: `${payout.id}·2·1`, amount: "900", reason: "none" }));
+        const [{ cursor }] = (await north.call("GET", `/v1/customers/${shop}/history`)).entries;
         // While the row's own transfer is open, its key is in use.
         const { status } = await eventually("the key is not in use", async () => {
-          const reply = await http(`${north.gateways[0].url}/office/incoming/${payment}/refund`, { method: "POST", headers, body });
+          const reply = await http(`${north.gateways[0].url}/office/customers/${shop}/entries/${cursor}`, { method: "POST", headers, body });
           return [303, 400].includes(reply.status) && reply;
         });
         assert.deepEqual([status, (await read(north, `/v1/payouts/${payout.id}`)).rows.paid, await balanceOf(shop)], [400, 1, "1900.00"]);
@@ -245,6 +246,11 @@ nobody;16;south;;;;
         const rows = [{ to: "bob", amount: "1", note: "<b>bonus</b>" }, { firm: "south", to: "eve", amount: "2", name: "Eve" }];
         const payout = await order(await employer(), rows, { needs_approval: true }, { key: `for-the-${name}` });
         const page = await openOffice(t, browser, `${north.gateways[0].url}/office/payouts?status=awaiting_approval`, north.tokensWithout.pay, screen);
+        for (const [payer, count] of [["nobody", 0], [`${payout.from} `, 1]]) {
+          await page.getByLabel("Payer").fill(payer);
+          await Promise.all([page.waitForEvent("load"), page.getByRole("button", { name: "Search" }).click()]);
+          assert.deepEqual([(await linesOf(page)).length, await page.getByLabel("Payer").inputValue(), await page.getByLabel("Status").inputValue()], [count, payer, "awaiting_approval"]);
+        }
         await isFitForAll(page, "payouts");
         await page.getByRole("link", { name: `for-the-${name}` }).click();
         await isFitForAll(page, "payout");

@@ -115,7 +115,7 @@ for (const [kind, own, other] of [["PostgreSQL", "north", "east"], ["SQLite", "e
       const paid = await firm.settle("/v1/payments", { from: "ben", to: "+12025550177", amount: "1", asset: "USD" }, { key: "a+b=" });
       const typed = ["search=+12025550177", "search=%2B1+(202)+555-0177", `search=${paid.id}+`, "search=a+b=", "customer=+12025550188", "customer=%2B1-202-555-0188", "customer=ben%20"];
       for (const query of typed) assert.deepEqual((await firm.call("GET", `/v1/payments?${query}`)).payments, [paid], query);
-      assert.equal((await firm.call("GET", "/office/payments?search=a%2Bb=")).match(/<th scope="row">/g).length, 1);
+      assert.equal((await firm.call("GET", "/office/payments?search=a%2Bb=")).match(/<th [^>]*scope="row">/g).length, 1);
       assert.equal((await firm.send("GET", "/v1/payments?first_day=2027-02-01&last_day=2027-01-01")).status, 400);
     });
 
@@ -134,7 +134,7 @@ test("every route and page refuses a parameter or a field that it does not know"
   const firm = firms.east;
   const { paths } = await firm.call("GET", "/openapi.json");
   const routes = Object.entries(paths).flatMap(([path, methods]) => Object.keys(methods).map((method) => [method.toUpperCase(), path.replace(/\{\w+\}/g, "2027-01-01")]));
-  const pages = [...(await firm.call("GET", "/office/payments")).matchAll(/<a href="(\/office\/\w+)"/g)].map(([, path]) => ["GET", path]);
+  const pages = [...(await firm.call("GET", "/office/payments")).split("<main>")[0].matchAll(/<a href="(\/office\/\w+)"/g)].map(([, path]) => ["GET", path]);
   assert.equal(pages.length, 10);
   for (const [method, path] of [...routes, ...pages]) {
     const send = (query, body) => firm.send(method, path + query, method === "GET" ? undefined : body, { key: "k" });

@@ -6,10 +6,12 @@ use parking_lot::Mutex;
 use trellis_books::records::{Answer, Status};
 use trellis_books::{BookReceipt, Id, RecordProof};
 use trellis_client::wallet::{Nodes, Verifier};
+use trellis_ledger::{Hash, Proof};
 
 use crate::books::Books;
 use crate::config::Config;
 use crate::error::{ErrorCode, Reply};
+use crate::model::Entry;
 
 pub struct Receipts {
     books: Arc<Books>,
@@ -43,15 +45,32 @@ impl Receipts {
                 return Err(ErrorCode::NotFound.because("it has expired, and so has no receipt"));
             }
         };
-        let mut verifier = self.verifier.lock().clone();
-        let proof = (self.nodes).prove(&mut verifier, &progress.ledger_payment, Some(ledger));
-        let proof = proof.await.map_err(|error| {
-            ErrorCode::TryLater.because(format!("no node has proved ledger {ledger}: {error}"))
-        })?;
-        *self.verifier.lock() = verifier;
+        let proof = self.prove(&progress.ledger_payment, ledger).await?;
         let keys = self.books.seeds().account_keys();
         let record = (keys.iter().rev())
             .find_map(|it| RecordProof::make(&proof.receipt, &it.view, progress.record).ok());
         Ok(BookReceipt { proof, record })
+    }
+
+    /// Also for what came from outside the firm, which has no id here.
+    pub async fn of_entry(&self, entry: &Entry) -> Reply<BookReceipt> {
+        if let Some(id) = &entry.payment {
+            return self.of_payment(id).await;
+        }
+        let proof = self.prove(&entry.ledger_payment, entry.ledger).await?;
+        Ok(BookReceipt {
+            proof,
+            record: None,
+        })
+    }
+
+    async fn prove(&self, payment: &Hash, ledger: u64) -> Reply<Proof> {
+        let mut verifier = self.verifier.lock().clone();
+        let proof = (self.nodes).prove(&mut verifier, payment, Some(ledger));
+        let proof = proof.await.map_err(|error| {
+            ErrorCode::TryLater.because(format!("no node has proved ledger {ledger}: {error}"))
+        })?;
+        *self.verifier.lock() = verifier;
+        Ok(proof)
     }
 }

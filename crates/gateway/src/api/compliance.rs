@@ -13,6 +13,7 @@ use super::audited::Audited;
 use super::extract::{Caller, InPath, InQuery, Page, token_of};
 use super::forms;
 use super::state::{Reply, Routes, Shared, find};
+use crate::books::AuditFilter;
 use crate::config::Scope;
 use crate::error::{ApiError, ErrorCode};
 use crate::http::{InBody, MAX_BODY_BYTES, REPLY_TIME};
@@ -183,7 +184,11 @@ pub async fn get_audit(
 ) -> Reply<AuditPage> {
     caller.needs(Scope::Office)?;
     api.books
-        .audit_page(page.cursor.as_deref(), page.limit())
+        .search_audit(
+            &AuditFilter::default(),
+            page.cursor.as_deref(),
+            page.limit(),
+        )
         .await
         .map(Json)
 }

@@ -33,6 +33,11 @@ pub fn new_key() -> String {
     format!("office-{}", hex::encode(rand::random::<[u8; 16]>()))
 }
 
+pub fn read_bool(text: &str) -> Reply<bool> {
+    text.parse()
+        .map_err(|error| ErrorCode::BadRequest.because(error))
+}
+
 /// Takes commas only where a page would print them, since `1,50` may mean one and a half.
 pub fn read_amount(text: &str) -> Reply<String> {
     let text = trimmed(text);

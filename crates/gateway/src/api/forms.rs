@@ -12,7 +12,6 @@ use serde_json::Value;
 use super::layout::{problem, show, undecided};
 use super::state::Api;
 use crate::error::{ApiError, ErrorCode};
-use crate::model::PaymentStatus;
 
 pub fn is_posted(request: &Request) -> bool {
     request.method() == Method::POST && request.uri().path().starts_with("/office/")
@@ -101,19 +100,6 @@ impl Form<'_> {
     /// It redirects, so that reloading does nothing twice.
     pub fn done(&self) -> Response {
         Redirect::to(&self.back).into_response()
-    }
-
-    pub async fn refunded(&self, status: PaymentStatus) -> Response {
-        let body = match status {
-            PaymentStatus::Confirmed => return self.done(),
-            PaymentStatus::Pending => html! {
-                p.verdict role="status" { strong { "The refund is pending." } " It is paid once the network confirms it, unless it expires first. The customer's page will show which." }
-            },
-            PaymentStatus::Expired => html! {
-                p.verdict.bad role="alert" { strong { "The refund has expired." } " No money moved, and you can make it again." }
-            },
-        };
-        self.say(body, None).await
     }
 
     pub async fn not_done(&self, error: ApiError, filled: Markup) -> Response {

@@ -81,7 +81,7 @@ fn frame(
                     (body)
                 }
                 @if let Some(status) = &status { footer {
-                    "The books are at ledger " (grouped(&status.ledger.to_string())) ", which closed at " (timestamp(status.close_time_ms / 1_000 * 1_000)) ". "
+                    "The books are at ledger " (grouped(&status.ledger.to_string())) ", which closed at " (time(status.close_time_ms)) " UTC. "
                     "Pending: " (count(status.pending_payments, "payment")) " and " (count(status.pending_webhooks, "webhook")) "."
                 } }
             }
@@ -145,9 +145,7 @@ impl Reader {
             return response;
         };
         let body = match (error.code.leaves_open(), is_read) {
-            (true, true) => {
-                html! { p.verdict.bad role="alert" { strong { "This cannot be shown now: " } (error.message) "." } }
-            }
+            (true, true) => unavailable(error),
             (true, false) => undecided(error),
             (false, _) => problem(error),
         };
@@ -200,6 +198,14 @@ pub fn customer_link(id: &str) -> Markup {
     html! { a href={ "/office/customers?customer=" (id) } { (id) } }
 }
 
+pub fn payment_link(id: &str, text: &str) -> Markup {
+    html! { a href={ "/office/payments/" (id) } { (text) } }
+}
+
+pub fn money(amount: &str, asset: &str) -> String {
+    format!("{} {asset}", grouped(amount))
+}
+
 pub fn number(amount: &str) -> Markup {
     html! { td.number { (grouped(amount)) } }
 }
@@ -224,12 +230,24 @@ pub fn grouped(amount: &str) -> String {
 }
 
 pub async fn show(api: &Api, name: &str, body: Markup, error: Option<ApiError>) -> Response {
+    (
+        status_code(error.as_ref()),
+        page(api, name, None, body).await,
+    )
+        .into_response()
+}
+
+pub fn status_code(error: Option<&ApiError>) -> StatusCode {
     let code = error.and_then(|error| StatusCode::from_u16(error.code.http_status()).ok());
-    (code.unwrap_or_default(), page(api, name, None, body).await).into_response()
+    code.unwrap_or_default()
 }
 
 pub fn undecided(error: &ApiError) -> Markup {
     html! { p.verdict role="status" { strong { "That is not decided yet, and may still take effect: " } (error.message) "." } }
+}
+
+pub fn unavailable(error: &ApiError) -> Markup {
+    html! { p.verdict.bad role="alert" { strong { "This cannot be shown now: " } (error.message) "." } }
 }
 
 pub fn problem(error: &ApiError) -> Markup {

@@ -1,4 +1,4 @@
-//! The pages on which staff find and refund incoming payments, end payment requests and holds, and see why keys were refused.
+//! The pages on which staff find incoming payments, end payment requests and holds, and see why keys were refused.
 
 use std::sync::Arc;
 
@@ -8,20 +8,17 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use maud::{Markup, html};
 
-use super::extract::{Caller, IdempotencyKey, InPath, Page};
-use super::fields::{choice, days, field, new_key, read_amount};
+use super::entry_pages::{entry_path, other_side, refund_cell, remarks};
+use super::extract::{Caller, InPath, Page};
+use super::fields::{choice, days, field};
 use super::forms::{Form, Posted};
-use super::layout::{filled, grouped, older, problem, show, table, time};
-use super::operations::status;
+use super::layout::{customer_link, filled, grouped, money, older, problem, show, table, time};
 use super::parameters::taking;
 use super::state::{Api, Shared};
 use crate::books::{HoldFilter, IncomingFilter, RefusalFilter, RequestToPayFilter};
 use crate::config::Scope;
 use crate::error::ApiError;
-use crate::http::REPLY_TIME;
-use crate::model::{
-    HoldStatus, IncomingPayment, IntentKind, PaidBy, RefundRequest, RequestToPayStatus, name_of,
-};
+use crate::model::{HoldStatus, IncomingPayment, IntentKind, PaidBy, RequestToPayStatus, name_of};
 
 const ROWS: usize = 50;
 const INCOMING: &str = "/office/merchants";
@@ -90,7 +87,6 @@ pub fn routes() -> Router<Arc<Api>> {
                 get(refusals),
             ),
         )
-        .route("/office/incoming/{id}/refund", taking(&[], post(refund)))
         .route(
             "/office/payment-requests/{id}/cancel",
             taking(&[], post(cancel)),
@@ -168,41 +164,38 @@ async fn incoming(api: Shared, caller: Caller, uri: Uri) -> Reply {
         (field("Sender's firm", "firm", &filter.firm))
         (days(filter.first_day, filter.last_day))
     };
-    let key_prefix = status(&api).await?.key_prefix;
     let found = api
         .books
         .search_incoming(&filter, list.cursor.as_deref(), ROWS)
         .await;
-    let row = |it: &IncomingPayment| incoming_row(&list, it, &key_prefix);
+    let row = |it: &IncomingPayment| incoming_row(it, &caller);
     let found = found.map(|it| (it.payments.iter().map(row).collect(), it.next));
     list.show(
         fields,
-        &["Time (UTC)", "Amount", "To", "From", "Reference", "Refund"],
+        &[
+            "Time (UTC)",
+            "Amount",
+            "What",
+            "To",
+            "From",
+            "Reference",
+            "Refund",
+        ],
         found,
     )
     .await
 }
 
-fn incoming_row(list: &List, payment: &IncomingPayment, key_prefix: &str) -> Markup {
+fn incoming_row(payment: &IncomingPayment, viewer: &Caller) -> Markup {
     let entry = &payment.entry;
-    let is_any = |amount: &str| amount.contains(|digit| matches!(digit, '1'..='9'));
     html! {
-        (when_and_how_much(entry.close_time_ms, &entry.amount, &entry.asset))
-        td { (entry.customer) }
-        td { span.clipped { (entry.firm.as_deref().or(entry.counterparty.as_deref()).unwrap_or_default()) } }
-        (text_cell(&payment.reference))
-        td {
-            @if payment.id.is_none() { "It is a " (name_of(entry.kind).replace("_received", "")) }
-            @if is_any(&payment.refunded) { (grouped(&payment.refunded)) " refunded" }
-            @if let Some(id) = payment.id.as_ref().filter(|_| is_any(&payment.refundable)) {
-                (list.action(format!("/office/incoming/{id}/refund"), html! {
-                    input type="hidden" name="key" value={ (key_prefix) (new_key()) };
-                    input name="amount" aria-label="Amount to refund" placeholder="Amount" size="5" required;
-                    input name="reason" aria-label="Reason for the refund" placeholder="Reason" size="5" maxlength="200" required;
-                    button { "Refund" }
-                }))
-            }
-        }
+        th scope="row" { a href=(entry_path(entry)) { (time(entry.close_time_ms)) } }
+        td { (money(&entry.amount, &entry.asset)) }
+        td { (name_of(entry.kind).replace("_received", "")) }
+        td { (customer_link(&entry.customer)) }
+        td.text { (other_side(entry)) }
+        td.text { (remarks(payment)) }
+        (refund_cell(payment, viewer))
     }
 }
 
@@ -225,7 +218,7 @@ async fn requests(api: Shared, caller: Caller, uri: Uri) -> Reply {
         let rows = page.payment_requests.iter().map(|it| html! {
             (when_and_how_much(it.created_ms, &it.amount, &it.asset))
             td { (name_of(it.status)) (settlement(&it.payment)) }
-            td { (it.to) }
+            td { (customer_link(&it.to)) }
             (text_cell(&it.reference))
             td { (time(it.expires_ms)) }
             td { @if it.status == RequestToPayStatus::Open {
@@ -267,8 +260,8 @@ async fn holds(api: Shared, caller: Caller, uri: Uri) -> Reply {
         let rows = page.holds.iter().map(|it| html! {
             (when_and_how_much(it.created_ms, &it.amount, &it.asset))
             td { (name_of(it.status)) (settlement(&it.payment)) }
-            td { (it.from) }
-            td { (it.to) }
+            td { (customer_link(&it.from)) }
+            td { (customer_link(&it.to)) }
             (text_cell(&it.reference))
             td { (time(it.expires_ms)) }
             td { @if it.status == HoldStatus::Open {
@@ -312,7 +305,7 @@ async fn refusals(api: Shared, caller: Caller, uri: Uri) -> Reply {
     let found = found.map(|page| {
         let rows = page.refusals.iter().map(|it| html! {
             th scope="row" { (it.refused_ms.map_or("before the upgrade".into(), time)) }
-            td { @if let (Some(amount), Some(asset)) = (&it.amount, &it.asset) { (grouped(amount)) " " (asset) } }
+            td { @if let (Some(amount), Some(asset)) = (&it.amount, &it.asset) { (money(amount, asset)) } }
             (text_cell(&it.customer))
             (text_cell(&it.idempotency_key))
             (text_cell(&it.reference))
@@ -336,11 +329,11 @@ async fn refusals(api: Shared, caller: Caller, uri: Uri) -> Reply {
 }
 
 fn when_and_how_much(time_ms: u64, amount: &str, asset: &str) -> Markup {
-    html! { th scope="row" { (time(time_ms)) } td { (grouped(amount)) " " (asset) } }
+    html! { th scope="row" { (time(time_ms)) } td { (money(amount, asset)) } }
 }
 
 fn text_cell(text: &Option<String>) -> Markup {
-    html! { td { bdi { (text.as_deref().unwrap_or_default()) } } }
+    html! { td.text { @if let Some(text) = text { bdi { (text) } } } }
 }
 
 fn settlement(payment: &Option<PaidBy>) -> Markup {
@@ -364,24 +357,6 @@ fn form<'a>(
         page: "merchants",
         back,
         posted,
-    })
-}
-
-async fn refund(api: Shared, caller: Caller, InPath(id): InPath<String>, posted: Posted) -> Reply {
-    let [search, key, amount, reason] = posted.read(["search", "key", "amount", "reason"])?;
-    IdempotencyKey::check(key)?;
-    let form = form(&api, &caller, &posted, INCOMING, search)?;
-    let request = RefundRequest {
-        amount: Some(read_amount(amount)?),
-        reason: Some(reason.into()),
-        ..RefundRequest::default()
-    };
-    let answer = api
-        .remittances
-        .refund(&caller.name, key, &id, &request, REPLY_TIME);
-    Ok(match answer.await {
-        Ok(payment) => form.refunded(payment.status).await,
-        Err(error) => form.not_done(error, html! {}).await,
     })
 }
 

@@ -1,11 +1,13 @@
 //! The firm's own API, and the OpenAPI document that is generated from it. Handlers only check the caller's scope and
 //! pass the request on.
 
+mod audit_pages;
 mod audited;
 mod bulk;
 mod compliance;
-mod compliance_pages;
+mod customer_pages;
 mod customers;
+mod entry_pages;
 mod events;
 mod extract;
 mod facts;
@@ -18,6 +20,7 @@ mod office;
 mod operations;
 mod pages;
 mod parameters;
+mod payment_pages;
 mod payments;
 mod payout_pages;
 mod payouts;
@@ -26,6 +29,7 @@ mod receipts;
 mod record_pages;
 mod records;
 mod remittances;
+mod review_pages;
 mod state;
 
 use std::convert::Infallible;
@@ -93,7 +97,11 @@ impl Api {
                 ),
             )
             .merge(pages::routes())
-            .merge(compliance_pages::routes())
+            .merge(audit_pages::routes())
+            .merge(customer_pages::routes())
+            .merge(entry_pages::routes())
+            .merge(payment_pages::routes())
+            .merge(review_pages::routes())
             .merge(record_pages::routes())
             .merge(payout_pages::routes())
             .merge(merchant_pages::routes())

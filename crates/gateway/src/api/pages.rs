@@ -10,7 +10,7 @@ use maud::{Markup, html};
 use serde::Deserialize;
 
 use super::extract::{Caller, InQuery};
-use super::layout::{count, number, page, table};
+use super::layout::{count, number, page, status_code, table, unavailable};
 use super::parameters::taking;
 use super::state::{Api, Shared};
 use crate::config::Scope;
@@ -19,8 +19,11 @@ use crate::model::{Day, Difference, Positions, Reconciliation};
 use crate::office::Coverage;
 
 pub fn routes() -> Router<Arc<Api>> {
+    let home = || get(async || Redirect::to("/office/reconciliation"));
     Router::new()
-        .route("/", get(async || Redirect::to("/office/reconciliation")))
+        .route("/", home())
+        .route("/office", home())
+        .route("/office/", home())
         .route(
             "/office/reconciliation",
             taking(&["day", "download"], get(reconciliation)),
@@ -57,14 +60,9 @@ async fn reconciliation(
     if download.is_some() {
         return Ok(to_csv(day, "reconciliation"));
     }
-    let report = api.office.reconcile(day, Coverage::Active).await?;
-    Ok(page(
-        &api,
-        "reconciliation",
-        Some(day),
-        reconciliation_body(&report),
-    )
-    .await)
+    let report = api.office.reconcile(day, Coverage::Active).await;
+    let body = report.map(|it| reconciliation_body(&it));
+    Ok(daily(&api, "reconciliation", day, body).await)
 }
 
 async fn positions(
@@ -76,8 +74,19 @@ async fn positions(
     if download.is_some() {
         return Ok(to_csv(day, "positions"));
     }
-    let report = api.office.positions(day).await?;
-    Ok(page(&api, "positions", Some(day), positions_body(&report)).await)
+    let body = api
+        .office
+        .positions(day)
+        .await
+        .map(|it| positions_body(&it));
+    Ok(daily(&api, "positions", day, body).await)
+}
+
+/// A day that has no report still has the form for choosing another.
+async fn daily(api: &Api, name: &str, day: Day, body: Result<Markup, ApiError>) -> Response {
+    let code = status_code(body.as_ref().err());
+    let body = body.unwrap_or_else(|error| unavailable(&error));
+    (code, page(api, name, Some(day), body).await).into_response()
 }
 
 fn to_csv(day: Day, report: &str) -> Response {

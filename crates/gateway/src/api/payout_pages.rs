@@ -10,9 +10,11 @@ use axum::routing::get;
 use maud::{Markup, html};
 
 use super::extract::{Caller, InPath, Page};
+use super::fields::{choice, field};
 use super::forms::{Form, Posted};
 use super::layout::{
-    count, customer_link, filled, grouped, number, older, show, table, time, words,
+    count, customer_link, filled, grouped, money, number, older, payment_link, problem, show,
+    table, time, words,
 };
 use super::parameters::taking;
 use super::payouts::{PayoutFilter, RowFilter, action_named, report, steer};
@@ -29,7 +31,7 @@ pub fn routes() -> Router<Arc<Api>> {
     Router::new()
         .route(
             "/office/payouts",
-            taking(&["status", "cursor"], get(payouts)),
+            taking(&["customer", "status", "cursor"], get(payouts)),
         )
         .route(
             "/office/payouts/{id}",
@@ -42,34 +44,42 @@ pub fn routes() -> Router<Arc<Api>> {
 }
 
 async fn payouts(api: Shared, caller: Caller, uri: Uri) -> Reply {
-    use PayoutStatus::{AwaitingApproval, Cancelled, Completed, Paused, Running};
     caller.needs(Scope::Office)?;
-    let (PayoutFilter { status, .. }, Page { cursor, .. }) = (filled(&uri)?, filled(&uri)?);
-    let found = api
-        .books
-        .payouts(None, status, cursor.as_deref(), ROWS)
-        .await?;
-    let lines = html! { @for it in &found.payouts {
-        tr {
-            th scope="row" { a.clipped href={ "/office/payouts/" (it.id) } { (it.idempotency_key) } }
-            td { (words(it.status)) @if it.details_lost { ", rows lost" } } td { (it.from) } td { (time(it.created_ms)) }
-            td.number { (grouped(&it.amount)) " " (it.asset) }
-            @for rows in [it.rows.total, it.rows.paid, it.rows.failed] { (number(&rows.to_string())) }
-        }
-    } };
+    let (PayoutFilter { customer, status }, Page { cursor, .. }) = (filled(&uri)?, filled(&uri)?);
+    let found = async {
+        let payer = api.books.id_sought(&customer).await?;
+        api.books
+            .payouts(payer.as_deref(), status, cursor.as_deref(), ROWS)
+            .await
+    };
+    let found = found.await;
     let body = html! {
-        nav aria-label="Statuses" {
-            a href="/office/payouts" aria-current=[status.is_none().then_some("true")] { "all" }
-            @for other in [AwaitingApproval, Running, Paused, Completed, Cancelled] {
-                a href={ "?status=" (name_of(other)) } aria-current=[(Some(other) == status).then_some("true")] { (words(other)) }
+        form.fields {
+            (field("Payer's id or phone", "customer", &customer))
+            (choice("Status", "status", &["awaiting_approval", "running", "paused", "completed", "cancelled"], status))
+            button { "Search" }
+        }
+        @match &found {
+            Err(error) => (problem(error)),
+            Ok(found) if found.payouts.is_empty() => p.verdict { "There are none." },
+            Ok(found) => {
+                (table("Newest first", 4, &["Key", "Status", "Payer", "Ordered (UTC)", "Total", "Rows", "Paid", "Failed"], html! {
+                    @for it in &found.payouts { (listed(it)) }
+                }))
+                (older(&uri, found.next.as_deref()))
             }
         }
-        @if found.payouts.is_empty() { p.verdict { "There are none." } } @else {
-            (table("Newest first", 4, &["Key", "Status", "Payer", "Ordered (UTC)", "Total", "Rows", "Paid", "Failed"], lines))
-        }
-        (older(&uri, found.next.as_deref()))
     };
-    Ok(show(&api, "payouts", body, None).await)
+    Ok(show(&api, "payouts", body, found.err()).await)
+}
+
+fn listed(it: &Payout) -> Markup {
+    html! { tr {
+        th scope="row" { a.clipped href={ "/office/payouts/" (it.id) } { (it.idempotency_key) } }
+        td { (words(it.status)) @if it.details_lost { ", rows lost" } } td { (customer_link(&it.from)) } td { (time(it.created_ms)) }
+        td.number { (money(&it.amount, &it.asset)) }
+        @for rows in [it.rows.total, it.rows.paid, it.rows.failed] { (number(&rows.to_string())) }
+    } }
 }
 
 async fn payout(api: Shared, caller: Caller, InPath(id): InPath<String>, uri: Uri) -> Reply {
@@ -91,7 +101,7 @@ async fn payout(api: Shared, caller: Caller, InPath(id): InPath<String>, uri: Ur
         (Cancelled, rows.cancelled),
     ];
     let body = html! {
-        article.verdict { (summary(&payout)) (actions(&payout, &caller)) }
+        (card(&payout, &caller))
         nav aria-label="Rows" {
             a href=(payout.id) aria-current=[status.is_none().then_some("true")] { "all" }
             @for (other, rows) in counts.into_iter().filter(|(_, rows)| *rows > 0) {
@@ -103,6 +113,10 @@ async fn payout(api: Shared, caller: Caller, InPath(id): InPath<String>, uri: Ur
         @if let Some(next) = found.next { p { a href={ "?status=" (chosen) "&cursor=" (next) } { "More" } } }
     };
     Ok(show(&api, "payouts", body, None).await)
+}
+
+fn card(it: &Payout, viewer: &Caller) -> Markup {
+    html! { article.verdict { (summary(it)) (actions(it, viewer)) } }
 }
 
 fn summary(it: &Payout) -> Markup {
@@ -173,7 +187,7 @@ fn line(row: &PayoutRow, own_firm: &str) -> Markup {
     html! {
         tr {
             th scope="row" { (row.row) }
-            td { @if row.status == RowStatus::Held { a href="/office/reviews" { "held" } } @else { (words(row.status)) } }
+            td { @if row.status == RowStatus::Held { a href="/office/reviews" { "held" } } @else if let Some(id) = &row.payment { (payment_link(id, &words(row.status))) } @else { (words(row.status)) } }
             td { (item.to) @if let Some(name) = &item.name { " " bdi { (name) } } }
             td { @if row.item.is_some() { (item.firm.as_deref().unwrap_or(own_firm)) } }
             td.wraps { @for text in [&row.message, &item.reference, &item.note].into_iter().flatten() { div { bdi { (text) } } } }
@@ -195,7 +209,12 @@ async fn act(api: Shared, caller: Caller, InPath(id): InPath<String>, posted: Po
         back: format!("/office/payouts/{id}"),
         posted: &posted,
     };
-    Ok(form.saved(done.map(drop)).await)
+    let Err(error) = done else {
+        return Ok(form.done());
+    };
+    let present = api.payouts.get(&id, Duration::ZERO).await;
+    let card = present.map(|it| card(&it, &caller)).unwrap_or_default();
+    Ok(form.not_done(error, card).await)
 }
 
 async fn download(api: Shared, caller: Caller, InPath(id): InPath<String>, uri: Uri) -> Reply {

@@ -1,6 +1,8 @@
 //! Receipts.
 
 use axum::Json;
+use axum::http::header::{CACHE_CONTROL, CONTENT_DISPOSITION};
+use axum::response::{IntoResponse, Response};
 use trellis_books::BookReceipt;
 use utoipa_axum::routes;
 
@@ -25,4 +27,10 @@ pub async fn get_receipt(
 ) -> Reply<BookReceipt> {
     caller.needs(Scope::Read)?;
     api.receipts.of_payment(&id).await.map(Json)
+}
+
+pub fn as_file(name: &str, receipt: BookReceipt) -> Response {
+    let file = format!("attachment; filename=\"receipt-{name}.json\"");
+    let headers = [(CONTENT_DISPOSITION, &*file), (CACHE_CONTROL, "no-store")];
+    (headers, Json(receipt)).into_response()
 }

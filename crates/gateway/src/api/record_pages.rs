@@ -1,4 +1,4 @@
-//! The pages on which staff search for payments, download statements and replay webhooks.
+//! The pages on which staff download statements and replay webhooks.
 
 use std::sync::Arc;
 
@@ -6,19 +6,19 @@ use axum::Router;
 use axum::http::Uri;
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
-use maud::{Markup, html};
+use maud::html;
 use serde::Deserialize;
 
-use super::extract::{Caller, InQuery, Page};
+use super::extract::{Caller, InQuery};
 use super::layout::{count, filled, grouped, older, problem, show, table, time};
 use super::parameters::taking;
 use super::records::statement_file;
 use super::state::{Api, Shared, seek};
-use crate::books::{PaymentFilter, ReplayRequest};
+use crate::books::ReplayRequest;
 use crate::clock::now_ms;
 use crate::config::Scope;
 use crate::error::ApiError;
-use crate::model::{Day, Payment};
+use crate::model::Day;
 
 const ROWS: usize = 50;
 
@@ -26,21 +26,6 @@ type Reply = Result<Response, ApiError>;
 
 pub fn routes() -> Router<Arc<Api>> {
     Router::new()
-        .route(
-            "/office/payments",
-            taking(
-                &[
-                    "customer",
-                    "search",
-                    "firm",
-                    "status",
-                    "first_day",
-                    "last_day",
-                    "cursor",
-                ],
-                get(payments),
-            ),
-        )
         .route(
             "/office/statements",
             taking(
@@ -53,60 +38,6 @@ pub fn routes() -> Router<Arc<Api>> {
             taking(&["cursor", "replayed"], get(webhooks)),
         )
         .route("/office/webhooks/replay", post(replay))
-}
-
-async fn payments(api: Shared, caller: Caller, uri: Uri) -> Reply {
-    caller.needs(Scope::Office)?;
-    let (filter, Page { cursor, .. }): (PaymentFilter, Page) = (filled(&uri)?, filled(&uri)?);
-    let found = api
-        .books
-        .search_payments(&filter, cursor.as_deref(), ROWS)
-        .await;
-    let chosen = serde_json::json!(filter.status);
-    let body = html! {
-        form.fields {
-            label { "Customer's id or phone" input name="customer" value=[&filter.customer]; }
-            label { "Payee, key or payment's id" input name="search" value=[&filter.search]; }
-            label { "Other firm" input name="firm" size="10" value=[&filter.firm]; }
-            label { "Status" select name="status" {
-                option value="" { "any" }
-                @for status in ["pending", "confirmed", "expired"] { option selected[chosen == status] { (status) } }
-            } }
-            div.days {
-                label { "First day (UTC)" input type="date" name="first_day" value=[filter.first_day]; }
-                label { "Last day (UTC)" input type="date" name="last_day" value=[filter.last_day]; }
-            }
-            button { "Search" }
-        }
-        @match &found {
-            Err(error) => (problem(error)),
-            Ok(found) if found.payments.is_empty() => p.verdict { "No payment matches." },
-            Ok(found) => {
-                (table("Newest first", 4, &["Made (UTC)", "From", "To", "Status", "Paid", "Received"], html! {
-                    @for payment in &found.payments { (payment_row(payment)) }
-                }))
-                @if let [payment] = &found.payments[..] {
-                    h2 { "All that the books have on it" }
-                    pre { (serde_json::to_string_pretty(payment).unwrap_or_default()) }
-                }
-                (older(&uri, found.next.as_deref()))
-            }
-        }
-    };
-    Ok(show(&api, "payments", body, found.err()).await)
-}
-
-fn payment_row(payment: &Payment) -> Markup {
-    html! {
-        tr {
-            th scope="row" { a href={ "?search=" (payment.id) } { (time(payment.created_ms)) } }
-            td { (payment.from) }
-            td { span.clipped { (payment.to) } @if let Some(firm) = &payment.firm { " at " (firm) } }
-            td { (serde_json::json!(payment.status).as_str().unwrap_or_default()) }
-            td.number { (grouped(&payment.amount)) " " (payment.asset) }
-            td.number { (grouped(&payment.received_amount)) " " (payment.received_asset) }
-        }
-    }
 }
 
 #[derive(Deserialize)]
@@ -125,7 +56,7 @@ async fn statements(api: Shared, caller: Caller, uri: Uri) -> Reply {
     let form: StatementForm = filled(&uri)?;
     let download =
         async |name: &str| statement_file(&api, seek(&api, name).await?, filled(&uri)?).await;
-    let error = match &form.customer {
+    let error = match form.asset.as_ref().and(form.customer.as_ref()) {
         Some(name) => match download(name).await {
             Ok(file) => return Ok(file),
             Err(error) => Some(error),

@@ -5,6 +5,8 @@
 //! newest hash is also kept outside the database, in the *anchor* file. A gateway adds to the log only after it has followed
 //! the chain from its anchor to the end. If it cannot, it first writes that into the log.
 
+pub mod phrases;
+pub mod search;
 #[cfg(test)]
 mod tests;
 
@@ -14,9 +16,8 @@ use serde_json::Value;
 
 use super::Books;
 use super::audit_chain::{Anchor, CUT_SHORT, GATEWAY, has, page_after, unchained};
-use super::paging::bad_cursor;
 use crate::error::{ErrorCode, Reply};
-use crate::model::{AuditCheck, AuditEntry, AuditPage};
+use crate::model::AuditCheck;
 
 const MAX_PROBLEMS: usize = 1_000;
 
@@ -46,23 +47,6 @@ impl Books {
             .appends
             .ask(unchained(actor, action, detail))
             .await
-    }
-
-    /// Newest first, from the entry before `cursor`.
-    pub async fn audit_page(&self, cursor: Option<&str>, limit: usize) -> Reply<AuditPage> {
-        self.needs_compliance()?;
-        let before = cursor
-            .map_or(Some(i64::MAX), |text| text.parse().ok())
-            .and_then(|number| u64::try_from(number).ok());
-        let before = before.ok_or_else(bad_cursor)?;
-        let sql = "SELECT * FROM audit WHERE sequence < $1 ORDER BY sequence DESC LIMIT $2";
-        let mut session = self.database.read().await?;
-        let mut entries: Vec<AuditEntry> = session
-            .query(sql, vec![before.into(), (limit as u64 + 1).into()])
-            .await?;
-        let next = (entries.len() > limit).then(|| entries[limit - 1].sequence.to_string());
-        entries.truncate(limit);
-        Ok(AuditPage { entries, next })
     }
 
     /// Reads the whole log.

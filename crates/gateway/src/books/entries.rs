@@ -319,7 +319,7 @@ fn parse_id(digits: &str) -> Option<Id> {
     hex::FromHex::from_hex(digits.get(..32)?).ok().map(Id)
 }
 
-fn parse_cursor(cursor: &str) -> Option<[u64; 3]> {
+pub(super) fn parse_cursor(cursor: &str) -> Option<[u64; 3]> {
     let number = |part: &str| part.parse::<i64>().ok()?.try_into().ok();
     let numbers: Option<Vec<u64>> = cursor.split('-').map(number).collect();
     numbers?.try_into().ok()

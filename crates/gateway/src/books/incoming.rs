@@ -7,12 +7,13 @@ use trellis_books::{Id, Money, Tables};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Books;
-use super::entries::{Described, EntryRow};
+use super::entries::{Described, EntryRow, parse_cursor};
 use super::paging::{Conditions, bad_cursor};
 use super::references::reference_text;
-use crate::error::Reply;
+use crate::database::Param;
+use crate::error::{ErrorCode, Reply};
 use crate::model::{
-    Day, Entry, EntryKind, IncomingPayment, IntentKind, check_text, incoming_id, read_id,
+    Day, Entry, EntryKind, IncomingPayment, IntentKind, check_id, check_text, incoming_id, read_id,
 };
 
 const CREDITS: &str =
@@ -108,15 +109,36 @@ impl Books {
         drop(session);
         let last = entries.last().filter(|_| has_more);
         let next = last.map(|it| format!("{}-{}-{}", it.close_time_ms, it.cursor, it.customer));
+        let payments = self.with_refunds(entries).await?;
+        Ok(IncomingPage { payments, next })
+    }
+
+    /// The customer's entry with that cursor, whether or not it is a credit.
+    pub async fn entry(&self, customer: &str, cursor: &str) -> Reply<IncomingPayment> {
+        check_id(customer)?;
+        let unknown = || ErrorCode::NotFound.because("the customer has no such entry");
+        let mut params = vec![customer.into()];
+        params.extend(parse_cursor(cursor).ok_or_else(unknown)?.map(Param::from));
+        let sql = "SELECT * FROM posted_entries WHERE customer = $1 AND ledger = $2 AND place = $3 AND asset = $4";
+        let mut session = self.database.read().await?;
+        let rows: Vec<EntryRow> = session.query(sql, params).await?;
+        let entries = self
+            .show_entries(&mut session, &rows, Described::Received)
+            .await?;
+        drop(session);
+        self.with_refunds(entries).await?.pop().ok_or_else(unknown)
+    }
+
+    /// Adds each entry's reference as text, and how much of it has been refunded and can be.
+    pub async fn with_refunds(&self, entries: Vec<Entry>) -> Reply<Vec<IncomingPayment>> {
         let ids = Vec::from_iter(entries.iter().map(id_of));
         let found = self.look(move |rows| {
             Vec::from_iter(ids.iter().map(|id| refundable(&mut rows.tables, (*id)?)))
         });
         let pairs = entries.into_iter().zip(found.await?);
-        let payments = pairs
+        pairs
             .map(|(entry, it)| self.show_incoming(entry, it))
-            .collect::<Reply<_>>()?;
-        Ok(IncomingPage { payments, next })
+            .collect()
     }
 
     fn show_incoming(&self, entry: Entry, found: Option<Refundable>) -> Reply<IncomingPayment> {

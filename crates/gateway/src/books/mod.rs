@@ -52,6 +52,8 @@ use std::sync::Arc;
 use tokio::task::JoinSet;
 use trellis_ledger::{Genesis, Hash, PublicKey};
 
+pub use self::audit::phrases::phrase_of;
+pub use self::audit::search::AuditFilter;
 use self::audit_chain::AuditLog;
 pub use self::customers::{Known, show_customer};
 use self::details::Details;

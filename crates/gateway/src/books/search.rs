@@ -22,7 +22,7 @@ use crate::model::{Day, Particulars, Payment, PaymentStatus, check_text};
 use crate::typed::{readings, trimmed};
 
 /// A payment must meet all that is given.
-#[derive(Deserialize, IntoParams)]
+#[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct PaymentFilter {
     /// The id or phone number of the customer who pays.
@@ -68,10 +68,7 @@ struct Sought {
 
 impl Books {
     /// The id of the customer that a filter names. A name that is nobody's stands for itself, and finds nothing.
-    pub(super) async fn id_sought(
-        &self,
-        name: &Option<String>,
-    ) -> Result<Option<String>, ApiError> {
+    pub async fn id_sought(&self, name: &Option<String>) -> Result<Option<String>, ApiError> {
         let Some(name) = name else { return Ok(None) };
         let found = self.seek_customer(name).await?;
         Ok(Some(found.map_or_else(|| name.clone(), |it| it.id)))

@@ -149,7 +149,7 @@ impl Orders {
             match present == controls || shown.is_none_or(|it| it == present) {
             true => Ok(controls.clone()),
             false => Err(ErrorCode::AlreadyDecided.because(
-                "someone has changed this customer's controls since the page was opened, so nothing was saved; open it again",
+                "someone has changed this customer's controls since the page was opened, so nothing was saved; check the form, and save it again",
             )),
         }
         };

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use serde_json::Value;
 
-use crate::model::{AuditEntry, is_phone};
-use crate::typed::{has_phone, phone_number};
+use crate::model::{AuditEntry, check_id, is_phone};
+use crate::typed::{has_phone, readings};
 
 const ERASED: &str = "(erased)";
 /// The fields that name one of the firm's customers.
@@ -70,7 +70,9 @@ impl Subject {
     }
 
     fn is_named(&self, name: &str) -> bool {
-        name == self.id || phone_number(name).is_some_and(|it| self.phones.contains(&it))
+        let is_number = || readings(name).iter().any(|it| self.phones.contains(it));
+        // Digits alone may be another customer's id.
+        name == self.id || check_id(name).is_err() && is_number()
     }
 
     fn has_number(&self, text: &str) -> bool {

@@ -1,0 +1,76 @@
+//! How the audit log's actions are put in words, and so by which words they are found.
+
+const CONTROLS: &str = "Asked to {blocked?block:allow payments by:change the controls of} {%}|, with the daily limits {daily_limits}";
+const REVIEW: &str = "Asked to {allow?allow:refuse:decide} the review {%}|, with the note {note}";
+const REFUND: &str = "Asked to refund| {amount} of| the payment {%}|, with the reason {reason}";
+const CANCEL: &str = "Asked to cancel the payment request {%}";
+const VOID: &str = "Asked to void the hold {%}";
+const REPLAY: &str = "Asked to replay webhooks";
+
+/// An action, in which `%` stands for any text, and its phrase. There, `{%}` is that text, `{name}` is a field of the entry,
+/// and `{name?yes:no:absent}` chooses by one. A clause after `|` is left out if the entry lacks a field of it.
+#[rustfmt::skip]
+const PHRASES: &[(&str, &str)] = &[
+    ("PUT /v1/customers/%/controls", CONTROLS),
+    ("POST /office/customers/%/controls", CONTROLS),
+    ("PUT /v1/reviews/%/decision", REVIEW),
+    ("POST /office/reviews/%", REVIEW),
+    ("POST /v1/remittances/%/refund", REFUND),
+    ("POST /v1/incoming/%/refund", REFUND),
+    ("POST /office/customers/%/entries/%", "Asked to refund| {amount} of| a payment to {%}|, with the reason {reason}"),
+    ("POST /v1/payment-requests/%/cancel", CANCEL),
+    ("POST /office/payment-requests/%/cancel", CANCEL),
+    ("POST /v1/holds/%/void", VOID),
+    ("POST /office/holds/%/void", VOID),
+    ("POST /v1/webhooks/replay", REPLAY),
+    ("POST /office/webhooks/replay", REPLAY),
+    ("PUT /v1/customers/%", "Asked to save the customer {%}|, name {name}|, phone {phone}"),
+    ("POST /v1/customers/%/erasure", "Asked to erase {%}"),
+    ("POST /v1/payments", "Asked to pay| {amount} {asset}| from {from}| to {to}"),
+    ("POST /v1/remittances", "Asked to remit| {amount} {asset}| from {from}| to {to}| at {firm}"),
+    ("POST /v1/quotes", "Asked for a quote| from {asset} into {payee_asset}"),
+    ("PUT /v1/rates/%/%", "Asked to set a rate for {%}| to {rate}"),
+    ("POST /v1/freezes", "Asked to {frozen?freeze:thaw:freeze or thaw}| the {asset} of {owner}"),
+    ("POST /v1/payment-requests", "Asked for a payment request| of {amount} {asset}| to {to}"),
+    ("POST /v1/payment-requests/pay", "Asked to pay a payment request| with {amount} {asset}| from {from}"),
+    ("POST /v1/holds", "Asked to hold| {amount} {asset}| of {from}| for {to}"),
+    ("POST /v1/holds/%/capture", "Asked to capture| {amount} of| the hold {%}"),
+    ("POST /v1/payouts", "Asked for a payout"),
+    ("POST /v1/payouts/%/approve", "Asked to approve the payout {%}"),
+    ("POST /v1/payouts/%/reject", "Asked to reject the payout {%}"),
+    ("POST /v1/payouts/%/pause", "Asked to pause the payout {%}"),
+    ("POST /v1/payouts/%/resume", "Asked to resume the payout {%}"),
+    ("POST /v1/payouts/%/cancel", "Asked to cancel the payout {%}"),
+    ("POST /v1/payouts/%/retry", "Asked to retry the payout {%}"),
+    ("POST /office/payouts/%", "Asked to change the payout {%}|: {action}"),
+    ("ordered a payout", "Ordered a payout| of {amount} {asset}| from {from}"),
+    ("looked up a payee", "Looked up the payee| {payee}"),
+    ("looked up a payment request", "Looked up a payment request| of {customer}"),
+    ("announced a refund", "Announced a refund"),
+    ("ran a command", "Ran the command| {command}"),
+    ("imported customers", "Imported customers"),
+    ("started", "Started"),
+];
+
+/// Its phrase, and what the first `%` stood for.
+pub fn phrase_of(action: &str) -> Option<(&'static str, &str)> {
+    let path = action.split('?').next()?;
+    PHRASES.iter().find_map(|(pattern, phrase)| {
+        let pairs = || pattern.split('/').zip(path.split('/'));
+        let fits = pattern.split('/').count() == path.split('/').count()
+            && pairs().all(|(wanted, part)| wanted == "%" || wanted == part);
+        let name = pairs().find(|(wanted, _)| *wanted == "%");
+        fits.then_some((*phrase, name.map_or("", |it| it.1)))
+    })
+}
+
+/// The actions whose phrases have that word, as patterns for `LIKE`. `blocks` and `Blocked` count as `block`.
+pub(super) fn actions_called(word: &str) -> impl Iterator<Item = &'static str> {
+    let word = word.to_lowercase();
+    let is_meant = move |own: &str| {
+        let ending = word.strip_prefix(&own.to_lowercase());
+        !own.is_empty() && matches!(ending, Some("" | "s" | "d" | "ed"))
+    };
+    let has_it = move |phrase: &str| phrase.split(|it: char| !it.is_alphabetic()).any(&is_meant);
+    PHRASES.iter().filter(move |it| has_it(it.1)).map(|it| it.0)
+}
