@@ -52,7 +52,7 @@ for (const [kind, screen] of [["SQLite", "desktop"], ["PostgreSQL", "phone"]]) {
       await isFitForAll(page, "clerk-refund");
       assert.equal((await north.receiver.expect("refund.received", () => true)).customer, "maria");
       await follow(page, "Payments");
-      assert.match((await rows(page))[0], / refund amina .*north confirmed 40.00 USD/);
+      assert.match((await rows(page))[0], / refund amina Maria Lopez at north confirmed 40.00 USD/);
       await follow(page, "Incoming payments");
       assert.match((await rows(page))[1], /remittance amina Maria Lopez .* rent 40.00 refunded ?$/);
       await isFitForAll(page, "clerk-incoming");

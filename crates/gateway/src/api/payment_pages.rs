@@ -22,7 +22,7 @@ use super::state::{Api, Shared};
 use crate::books::PaymentFilter;
 use crate::config::Scope;
 use crate::error::Reply;
-use crate::model::{Payment, PaymentStatus};
+use crate::model::{Payment, PaymentKind, PaymentStatus};
 
 const ROWS: usize = 50;
 const SEARCH: [&str; 7] = [
@@ -79,11 +79,19 @@ fn row(it: &Payment) -> Markup {
         th scope="row" { (payment_link(&it.id, &time(it.created_ms))) }
         td { (words(it.kind)) }
         td { (customer_link(&it.from)) }
-        td.text { (party(Some(&it.to), &it.firm)) }
+        td.text { (payee(it)) }
         td { (words(it.status)) }
         td.number { (money(&it.amount, &it.asset)) }
         td.number { (money(&it.received_amount, &it.received_asset)) }
     } }
+}
+
+/// The `to` of a refund to another firm is only a payment's id there.
+fn payee(it: &Payment) -> Markup {
+    match (it.kind, &it.firm) {
+        (PaymentKind::Refund, Some(_)) => party(payee_name(&it.ivms101).as_deref(), &it.firm),
+        _ => party(Some(&it.to), &it.firm),
+    }
 }
 
 async fn payment(api: Shared, caller: Caller, InPath(id): InPath<String>) -> Reply<Response> {
@@ -96,7 +104,7 @@ async fn payment(api: Shared, caller: Caller, InPath(id): InPath<String>) -> Rep
         (facts([
             ("From", customer_link(&it.from)),
             ("Sender's name", text(&sender_name(&it.ivms101))),
-            ("To", party(Some(&it.to), &it.firm)),
+            ("To", payee(&it)),
             ("Payee's name", text(&payee_name(&it.ivms101))),
             ("Amount", html! { (money(&it.amount, &it.asset)) }),
             ("Fee, included", text(&it.fee.as_ref().map(|fee| money(fee, &it.asset)))),
