@@ -3,7 +3,7 @@
 use trellis_ledger::Freeze;
 use trellis_ledger::accounts::{MAX_APPEND_FREEZES, Step, Terms, Transfer};
 
-use super::draft::{Decided, Draft, Item, decline_if, stop_if, wait_unless};
+use super::draft::{Decided, Draft, Item, decline_if, stop_if};
 use super::gate::{self, Clearance, Passed};
 use super::request::{Decision, Placement};
 use super::reserved::Subject;
@@ -125,7 +125,7 @@ fn place(draft: &mut Draft, placement: &Placement) -> Decided {
         .as_ref()
         .filter(|it| it.owners.len() <= MAX_APPEND_FREEZES);
     let freezing = freezing.ok_or(Decision::Malformed)?;
-    wait_unless(draft.is_empty())?;
+    draft.await_next_append_unless(draft.is_empty())?;
     record(draft, passed, Subject::Key(key.id), step)?;
     let asset = paid.asset;
     let orders = freezing.owners.iter().map(|&owner| Freeze {

@@ -35,6 +35,8 @@ pub struct Draft<'a> {
     refusals: &'a mut Refusals,
     ahead: &'a Ahead,
     pub reserved: Reserved,
+    /// A request has had to wait only because of what this append already has.
+    pub lacked_room: bool,
     append: Append,
     records: Vec<Record>,
     bytes: usize,
@@ -80,6 +82,7 @@ impl<'a> Draft<'a> {
             refusals,
             ahead,
             reserved: Reserved::default(),
+            lacked_room: false,
             append: Append::default(),
             records: Vec::new(),
             bytes: 0,
@@ -113,6 +116,11 @@ impl<'a> Draft<'a> {
         wait_unless(self.taken(budget) + i128::from(amount) <= left)
     }
 
+    pub fn await_next_append_unless(&mut self, fits: bool) -> Decided {
+        self.lacked_room |= !fits;
+        wait_unless(fits)
+    }
+
     /// By all that is in flight.
     pub fn taken(&self, budget: &Budget) -> i128 {
         let taken = [
@@ -140,7 +148,7 @@ impl<'a> Draft<'a> {
             Some(Step::Initiate(terms)) => terms.outputs().count(),
             _ => 0,
         };
-        wait_unless(
+        self.await_next_append_unless(
             self.bytes + bytes <= ROOM_BYTES
                 && self.payouts + payouts <= MAX_PAYOUTS
                 && self.append.steps.len() < MAX_STEPS

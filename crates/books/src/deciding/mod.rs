@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trellis_ledger::Hash;
-use trellis_ledger::accounts::ShortId;
+use trellis_ledger::accounts::{MAX_NAMES, ShortId};
 
 pub use self::deals::AUTHORIZATION_MS;
 use self::draft::{Decided, Draft, Item};
@@ -41,7 +41,7 @@ use crate::records::Record;
 use crate::values::Text;
 
 /// Each append names all that are in flight.
-const MAX_FLIGHTS: usize = 128;
+const MAX_FLIGHTS: usize = MAX_NAMES;
 
 /// One process that writes an account. All of it may be lost, copied or put back at any time.
 #[derive(Clone)]
@@ -67,6 +67,8 @@ pub struct Writer {
 pub struct Written {
     /// One for each request.
     pub decisions: Vec<Decision>,
+    /// How many came before the first that found the append full. Those of the rest that wait can be asked again at once.
+    pub fitted: usize,
     /// Send its payment to a node, and the transfers that it initiates to their parties.
     pub flight: Option<Flight>,
 }
@@ -101,6 +103,7 @@ impl Writer {
             let decisions = vec![Decision::Wait; requests.len()];
             return Ok(Written {
                 decisions,
+                fitted: requests.len(),
                 flight: None,
             });
         };
@@ -117,14 +120,18 @@ impl Writer {
         );
         draft.clock_ms = self.clock_ms;
         let owed = self.blocks.values().map(|(request, _)| request);
-        let decisions = decide_all(&mut draft, requests, owed);
+        let (decisions, fitted) = decide_all(&mut draft, requests, owed);
         let names = BTreeSet::from_iter(self.flights.iter().map(|it| ShortId::of(&it.id)));
         let flight = draft.sign(keys, names)?;
         if let Some(flight) = &flight {
             self.adopt(flight.clone());
         }
         self.refusals = refusals;
-        Ok(Written { decisions, flight })
+        Ok(Written {
+            decisions,
+            fitted,
+            flight,
+        })
     }
 
     /// Whether [`Writer::decide`] may have something to record even without a request.
@@ -165,21 +172,28 @@ fn decide_all<'a>(
     draft: &mut Draft,
     requests: &[Request],
     owed: impl Iterator<Item = &'a Request>,
-) -> Vec<Decision> {
-    let mut decisions = Vec::from_iter(
-        requests
-            .iter()
-            .map(|it| blocked_by(it).map(|_| decide(draft, it))),
-    );
-    owed.for_each(|block| _ = decide(draft, block));
-    for (request, decision) in requests.iter().zip(&mut decisions) {
-        if matches!(request, Request::Order(it) if it.freeze.is_some()) {
-            *decision = Some(decide(draft, request));
+) -> (Vec<Decision>, usize) {
+    let (mut decisions, mut fitted) = (vec![None; requests.len()], requests.len());
+    let mut decide_those = |draft: &mut Draft, picks: fn(&Request) -> bool| {
+        for (place, (request, decision)) in requests.iter().zip(&mut decisions).enumerate() {
+            if place < fitted && decision.is_none() && picks(request) {
+                draft.lacked_room = false;
+                *decision = Some(decide(draft, request));
+                if draft.lacked_room {
+                    fitted = place;
+                }
+            }
         }
-    }
-    let rest = requests.iter().zip(decisions);
-    rest.map(|(request, early)| early.unwrap_or_else(|| decide(draft, request)))
-        .collect()
+    };
+    decide_those(draft, |it| blocked_by(it).is_some());
+    owed.for_each(|block| _ = decide(draft, block));
+    decide_those(
+        draft,
+        |it| matches!(it, Request::Order(it) if it.freeze.is_some()),
+    );
+    decide_those(draft, |_| true);
+    let decisions = decisions.into_iter().map(|it| it.unwrap_or(Decision::Wait));
+    (decisions.collect(), fitted)
 }
 
 fn decide(draft: &mut Draft, request: &Request) -> Decision {

@@ -79,7 +79,7 @@ pub struct Totals {
 
 impl Account {
     /// Twice as many as a writer has in flight. One that misses its append here decides the requests again.
-    const RECENT_APPENDS: usize = 256;
+    const RECENT_APPENDS: usize = 512;
 
     pub(crate) fn accept(&mut self, append: &Hash, names: &[ShortId]) {
         self.basis = self.basis.after(append, names);

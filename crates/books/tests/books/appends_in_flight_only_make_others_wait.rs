@@ -228,3 +228,23 @@ fn a_mark_never_goes_back() {
         .get(&SettingName::AlarmsSeen);
     assert_eq!(row.unwrap().setting, Setting::AlarmsSeen(7));
 }
+
+/// Otherwise copies of orders in flight would be asked again with every append, and leave it no room for new ones.
+#[test]
+fn those_that_wait_for_it_are_told_apart_from_those_that_found_an_append_full() {
+    let mut it = Scene::new();
+    let gateway = it.at(NORTH);
+    gateway.write(&[pay("k", 1)]);
+    let mut requests = vec![pay("k", 1); 300];
+    requests.extend((0..1_000).map(|key| pay(&key.to_string(), 0)));
+    let written = gateway.writer.decide(&mut gateway.books, &requests);
+    let Written {
+        decisions, fitted, ..
+    } = written.unwrap();
+    assert!((600..1_300).contains(&fitted), "{fitted}");
+    let expected = (0..1_300).map(|place| match (300..fitted).contains(&place) {
+        true => Recorded,
+        false => Wait,
+    });
+    assert_eq!(decisions, Vec::from_iter(expected));
+}

@@ -27,6 +27,8 @@ const GROUP: usize = 320;
 /// Turns begin this far apart for each append in flight. So a lone request waits for nothing, and where a ledger takes a
 /// second, 45 appends share it and each request waits up to 22 ms.
 const GAP_PER_FLIGHT: Duration = Duration::from_micros(500);
+/// Under load most appends are full, and waiting longer would not make them fewer.
+const LONGEST_GAP: Duration = Duration::from_millis(25);
 /// A turn leaves the rest to the next after this long, since a twin waits for it, and the database ends one that takes 5 s.
 const TURN_TIME: Duration = Duration::from_millis(250);
 /// How long a turn waits for a ledger that is being posted.
@@ -134,7 +136,7 @@ impl Writing {
                 Err(error) => self.turn_away(error.into()).await,
             }
             self.resend();
-            let next_turn = began + GAP_PER_FLIGHT * self.sent.len() as u32;
+            let next_turn = began + LONGEST_GAP.min(GAP_PER_FLIGHT * self.sent.len() as u32);
             self.rest_until(next_turn).await;
         }
     }
@@ -247,7 +249,7 @@ impl Writing {
                     .take(FETCHED_AT_ONCE)
                     .map(|job| &job.0),
             );
-            let groups = requests.len().div_ceil(GROUP).max(1);
+            let later = self.queue.due.len() - requests.len();
             let mut unforeseen = Some(requests);
             let foresee = |rows: &mut Rows| {
                 transfers
@@ -259,10 +261,13 @@ impl Writing {
                 Ok(())
             };
             self.books.working.read(0, &mut phones, foresee).await?;
-            for _ in 0..groups {
+            loop {
                 self.decide_group(&mut phones).await?;
                 // The task that sends its append waits for this thread.
                 tokio::task::yield_now().await;
+                if self.queue.due.len() <= later {
+                    break;
+                }
             }
             if self.queue.due.is_empty() || began.elapsed() >= TURN_TIME {
                 return Ok(());
@@ -335,24 +340,18 @@ impl Writing {
                 return Err(error);
             }
         };
-        let (mut recorded, mut waiting) = (Vec::new(), Vec::new());
-        for (job, decision) in jobs.zip(written.decisions) {
+        let (mut recorded, mut left_over) = (Vec::new(), Vec::new());
+        for (place, (job, decision)) in jobs.zip(written.decisions).enumerate() {
             match decision {
                 Decision::Recorded => recorded.push(job),
-                Decision::Wait => waiting.push(job),
+                Decision::Wait if place < written.fitted => self.queue.parked.push(job),
+                Decision::Wait => left_over.push(job),
                 decision => self.ended.push((job, Ok(decision))),
             }
         }
-        match written.flight {
-            Some(flight) => {
-                self.launch(flight, recorded);
-                // They may only have lacked room in that append.
-                waiting
-                    .into_iter()
-                    .rev()
-                    .for_each(|job| self.queue.due.push_front(job));
-            }
-            None => self.queue.parked.extend(waiting),
+        (left_over.into_iter().rev()).for_each(|job| self.queue.due.push_front(job));
+        if let Some(flight) = written.flight {
+            self.launch(flight, recorded);
         }
         Ok(())
     }
