@@ -1,7 +1,7 @@
 // What docs/gateway.md tells an operator: certifying, editing gateway.toml, restoring and moving the books, serving TLS, and failing over to another node.
 
 import assert from "node:assert/strict";
-import { appendFile, chmod, copyFile, readFile, rm, writeFile } from "node:fs/promises";
+import { appendFile, chmod, copyFile, readFile, rm, utimes, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
@@ -66,7 +66,7 @@ test("a gateway that its firm's admin has not certified prints the command for t
   assert.equal((await firm.account()).sponsor, "south");
 });
 
-test("an edit of gateway.toml counts at every twin, and an older file neither brings back a token nor revokes a newer one", async () => {
+test("an edit of gateway.toml counts at every twin, but for a token that its own file lacks, and an older file brings nothing back", async () => {
   const firm = create("edited", { gateways: 2, compliance: 'customer_daily_limits = { USD = "9" }' });
   await firm.setUp([]);
   await Promise.all([firm.addCustomer("ann", {}, { USD: "10" }), firm.addCustomer("bea")]);
@@ -74,20 +74,24 @@ test("an edit of gateway.toml counts at every twin, and an older file neither br
   const [revoked, added] = [firm.tokensWithout.desk, (await trellis("gateway", "token", firm.config, "added", "read")).trim()];
   await edit(firm.config, tableOf("no-desk"), "");
   await edit(firm.config, 'USD = "9"', 'USD = "1"');
-  const assertEdited = async (gateway) => {
+  const assertEdited = async (gateway, statusOfAdded) => {
     const paid = await firm.settle("/v1/payments", usd("ann", "bea", "2"), { gateway });
-    assert.deepEqual([paid.code, await statusWith(firm, revoked, gateway), await statusWith(firm, added, gateway)], ["over_limit", 401, 200]);
+    assert.deepEqual([paid.code, await statusWith(firm, revoked, gateway), await statusWith(firm, added, gateway)], ["over_limit", 401, statusOfAdded]);
   };
   await restart(firm);
-  for (const gateway of [0, 1]) await assertEdited(gateway);
+  await assertEdited(0, 200);
+  await assertEdited(1, 401);
 
   const newest = await readFile(firm.config, "utf8");
   await writeFile(firm.config, older);
   await restart(firm);
-  await assertEdited(0);
+  await assertEdited(0, 401);
+  await writeFile(firm.config, newest);
+  await restart(firm);
+  await assertEdited(0, 200);
 
   await firm.gateways[0].kill();
-  await edit(firm.config, tableOf("no-pay"), "");
+  await writeFile(firm.config, older.replace(tableOf("no-pay"), ""));
   await refusesToStart(firm, /may be an older file.*`revision = 3`/);
   await writeFile(firm.config, newest.replace(/\[compliance]\n\n.*\n/, ""));
   await refusesToStart(firm, /must keep its \[compliance] section/);
@@ -111,6 +115,36 @@ test("a gateway.toml that the gateway cannot write to still adds a token and rev
   await firm.gateways[0].kill();
   await install(second);
   await refusesToStart(firm, /may be an older file/);
+});
+
+/** A tool writes the first file again, with its `revision`, after a token has been added to it. */
+async function withTokenTakenOut(folder) {
+  const firm = create(folder);
+  await firm.configure([]);
+  const first = await readFile(firm.config, "utf8");
+  await restart(firm);
+  const added = (await trellis("gateway", "token", firm.config, "added", "read")).trim();
+  await restart(firm);
+  assert.equal(await statusWith(firm, added), 200);
+  const withToken = await readFile(firm.config, "utf8");
+  await writeFile(firm.config, first);
+  return { firm, added, withToken };
+}
+
+test("a token is revoked for good by a file that is the same as an earlier one", async () => {
+  const { firm, added, withToken } = await withTokenTakenOut("rewritten");
+  await restart(firm);
+  assert.equal(await statusWith(firm, added), 401);
+  await writeFile(firm.config, withToken);
+  await restart(firm);
+  assert.equal(await statusWith(firm, added), 401);
+});
+
+test("a gateway refuses a token that its file lacks, even if nothing tells that file from an older one", async () => {
+  const { firm, added } = await withTokenTakenOut("timeless");
+  await utimes(firm.config, 1, 1);
+  await restart(firm);
+  assert.deepEqual([await statusWith(firm, added), await statusWith(firm, firm.token)], [401, 200]);
 });
 
 test("a credit is screened although it came before the gateway's first start", async () => {

@@ -26,7 +26,7 @@ const MOST_REMEMBERED: usize = 1_024;
 pub enum Standing {
     InForce,
     Edited,
-    /// It changes nothing.
+    /// It changes nothing in the log.
     Older,
     /// It may be an older file or an edit, so the operator must say.
     Unclear,
@@ -54,12 +54,11 @@ impl File<'_> {
         match (revision.cmp(&recorded.revision), is_known) {
             _ if recorded.digest == self.digest() => Standing::InForce,
             (Greater, _) | (Equal, false) => Standing::Edited,
+            // The number says nothing if a tool puts it back, or the gateway cannot raise it.
+            _ if is_newer && only_removes() => Standing::Edited,
+            (Equal, true) if is_newer => Standing::Unclear,
             (Less, false) => Standing::Unclear,
-            // These three are for a file that the gateway cannot write to.
-            (Equal, true) if !is_newer => Standing::Older,
-            (Equal, true) if only_removes() => Standing::Edited,
-            (Equal, true) => Standing::Unclear,
-            (Less, true) => Standing::Older,
+            (_, true) => Standing::Older,
         }
     }
 

@@ -105,30 +105,19 @@ impl InForce {
         )
     }
 
-    /// Until the books have caught up, it goes by the file.
+    /// A token has the scopes that both the file and the log give it, so either can revoke it. Until the books have
+    /// caught up, it goes by the file.
     pub fn token(&self, secret: &str) -> Option<Token> {
         let (known, sha256) = (self.0.known.read(), Token::digest(secret));
-        let Some((_, policy)) = known.as_ref().filter(|_| *self.0.has_file.borrow()) else {
-            return self
-                .0
-                .config
-                .tokens
-                .iter()
-                .find(|it| it.sha256 == sha256)
-                .cloned();
-        };
-        let hash = hash_of_token(self.0.books.keys(), sha256);
-        let (name, grant) = policy.tokens.iter().find(|(_, it)| it.hash == hash)?;
-        Some(Token {
-            name: name.to_string(),
-            sha256,
-            scopes: Vec::from_iter(
-                grant
-                    .scopes
-                    .iter()
-                    .filter_map(|it| it.as_str().parse().ok()),
-            ),
-        })
+        let mut token = (self.0.config.tokens.iter().find(|it| it.sha256 == sha256))?.clone();
+        if let Some((_, policy)) = known.as_ref().filter(|_| *self.0.has_file.borrow()) {
+            let hash = hash_of_token(self.0.books.keys(), sha256);
+            let (name, grant) = policy.tokens.iter().find(|(_, it)| it.hash == hash)?;
+            let granted = || grant.scopes.iter().map(|it| it.as_str().parse());
+            token.scopes.retain(|scope| granted().any(|it| it == Ok(*scope)));
+            name.as_str().clone_into(&mut token.name);
+        }
+        Some(token)
     }
 
     pub fn lists_partner(&self, firm: &str) -> bool {
@@ -141,8 +130,8 @@ impl InForce {
 
     /// Records the file's edits, once the books have caught up. It fails only if an operator must mend the file.
     pub async fn record_file(&self, intake: &Intake) -> Result<(), SetupError> {
-        let mut has_numbered = false;
-        while !self.try_to_record(intake, &mut has_numbered).await? {}
+        let mut numbered = None;
+        while !self.try_to_record(intake, &mut numbered).await? {}
         self.0.has_file.send_replace(true);
         Ok(())
     }
@@ -151,7 +140,7 @@ impl InForce {
     async fn try_to_record(
         &self,
         intake: &Intake,
-        has_numbered: &mut bool,
+        numbered: &mut Option<u64>,
     ) -> Result<bool, SetupError> {
         let (file, config, assets) = (self.file(), &self.0.config, self.0.books.assets());
         let Ok((since, recorded)) = self.read().await else {
@@ -163,14 +152,14 @@ impl InForce {
         match file.standing(recorded.as_ref(), assets) {
             Standing::Edited => {}
             Standing::InForce => {
-                if config.revision < last && !*has_numbered {
+                if config.revision < last && numbered.is_none() {
                     self.number_file(last);
                 }
                 return Ok(true);
             }
             Standing::Older => {
                 tracing::warn!(
-                    "gateway.toml is an older file, so its tokens, rules and partners do not count; if you mean them to, set `revision = {}`",
+                    "gateway.toml is an older file, so it adds no token or partner and changes no rule, and the tokens that it lacks are refused only here; if it is meant to replace the newest, set `revision = {}`",
                     last + 1
                 );
                 return Ok(true);
@@ -194,8 +183,10 @@ impl InForce {
             return Ok(false);
         }
         // The file comes first. If the gateway dies in between, the next start finds it newer than the log.
-        *has_numbered = *has_numbered || (config.revision == last && self.number_file(last + 1));
-        let revision = config.revision + u64::from(*has_numbered);
+        if numbered.is_none() && config.revision <= last && self.number_file(last + 1) {
+            *numbered = Some(last + 1);
+        }
+        let revision = numbered.unwrap_or(config.revision).max(last);
         let policy = file.policy(revision, recorded.as_ref(), assets)?;
         let change = Change::Setting(Setting::Policy(policy.into()));
         let asked = intake.ask(
@@ -233,9 +224,6 @@ impl InForce {
             )
         });
         let (ledger, changed, policy) = found.await?;
-        if policy.as_ref().is_some_and(|it| it.rules.is_some()) {
-            self.0.books.note_compliance();
-        }
         if policy.as_ref().is_some_and(|it| it.rules.is_some()) {
             self.0.books.note_compliance();
         }

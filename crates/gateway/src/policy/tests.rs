@@ -36,8 +36,15 @@ fn standing(config: &Config, recorded: &Policy) -> Standing {
 fn deleting_the_newest_token_is_an_edit_but_the_file_from_before_it_is_older() {
     let log = log(&[(file(0, 10, &["a"]), 1), (file(1, 20, &["a", "b"]), 2)]);
     assert_eq!(standing(&file(2, 30, &["a"]), &log), Standing::Edited);
-    assert_eq!(standing(&file(1, 30, &["a"]), &log), Standing::Older);
-    assert_eq!(standing(&file(0, 30, &["a"]), &log), Standing::Older);
+    assert_eq!(standing(&file(1, 15, &["a"]), &log), Standing::Older);
+    assert_eq!(standing(&file(0, 10, &["a"]), &log), Standing::Older);
+}
+
+#[test]
+fn a_newly_written_file_that_only_takes_tokens_away_is_an_edit_whatever_its_revision() {
+    let log = log(&[(file(0, 10, &["a"]), 1), (file(1, 20, &["a", "b"]), 2)]);
+    assert_eq!(standing(&file(0, 30, &["a"]), &log), Standing::Edited);
+    assert_eq!(standing(&file(0, 30, &["b"]), &log), Standing::Edited);
 }
 
 #[test]
