@@ -203,3 +203,13 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="TrellisTrailing", alertstate="firing"})
         eval_time: 25m
         exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_certificate_expiry_timestamp_seconds{job="trellis", instance="ailing"}', values: 1000000x30 }
+      - { series: 'trellis_certificate_expiry_timestamp_seconds{job="trellis", instance="well"}', values: 9000000x30 }
+      - { series: 'trellis_certificate_expiry_timestamp_seconds{job="trellis", instance="without TLS"}', values: 0x30 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisCertificateExpiring", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]

@@ -139,3 +139,9 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "No peer gives the node the ledgers that a snapshot let it skip. `trellis status` names them."
+
+      - alert: TrellisCertificateExpiring
+        expr: (trellis_certificate_expiry_timestamp_seconds > 0) - time() < 21 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The API's certificate expires within three weeks. Renew it, and send the node SIGHUP."

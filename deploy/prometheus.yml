@@ -4,6 +4,7 @@ global:
 
 rule_files:
   - alerts.yml
+  - gateway-alerts.yml
 
 scrape_configs:
   # The alerts and the dashboard find nodes by this job's name.
@@ -13,3 +14,9 @@ scrape_configs:
     # authorization: { credentials_file: /etc/prometheus/trellis.token }
     static_configs:
       - targets: ["127.0.0.1:7500"]
+
+  - job_name: trellis-gateway
+    # Beside this file: trellis gateway token gateway.toml prometheus metrics > gateway.token
+    authorization: { credentials_file: gateway.token }
+    static_configs:
+      - targets: ["127.0.0.1:7300"]

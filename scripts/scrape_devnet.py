@@ -1,4 +1,4 @@
-"""Has a real Prometheus scrape a devnet, and checks that the alerts and the dashboard ask for things that exist."""
+"""Has a real Prometheus scrape a devnet, and checks that the alerts and the dashboards ask for things that exist."""
 
 import json
 import os
@@ -15,6 +15,7 @@ from urllib.parse import quote
 from urllib.request import urlopen
 
 PATIENCE_S = 120
+RULES = list(Path("deploy").glob("*alerts.yml"))
 scratch = Path(sys.argv[1])
 
 
@@ -34,11 +35,15 @@ def free_address():
 
 
 def queries():
-    """Each of the dashboard's, and each metric that a rule names."""
-    for panel in json.loads(Path("deploy/dashboard.json").read_text())["panels"]:
-        for target in panel["targets"]:
-            yield target["expr"].replace("$instance", ".+").replace("$__rate_interval", "1m")
-    yield from re.findall(r"\b(?:trellis_\w+|up)\b(?:\{.*?\})?", Path("deploy/alerts.yml").read_text())
+    """Each of the dashboards', and each metric that a rule names."""
+    for dashboard in Path("deploy").glob("*dashboard.json"):
+        for panel in json.loads(dashboard.read_text())["panels"]:
+            for target in panel["targets"]:
+                yield target["expr"].replace("$instance", ".+").replace("$__rate_interval", "1m")
+    for rules in RULES:
+        # A gateway that is well has given no such reply.
+        text = rules.read_text().replace('status=~"5.."', 'status=~"2.."')
+        yield from re.findall(r"\b(?:trellis_\w+|up)\b(?:\{.*?\})?", text)
 
 
 def has_data(prometheus, query):
@@ -55,15 +60,18 @@ def has_data(prometheus, query):
 
 with ExitStack() as stack:
     trellis = os.environ["TRELLIS_BIN"] + "/trellis"
-    options = ["--dir", scratch / "devnet", "--network", "networks/quick.toml", "--for", "300"]
+    options = ["--dir", scratch / "devnet", "--network", "networks/quick.toml", "--gateways", "--for", "300"]
     devnet = stack.enter_context(running(trellis, "devnet", *options, stdout=subprocess.PIPE, text=True))
     if not any("confirmed" in line for line in devnet.stdout):
         sys.exit("the devnet confirmed no payment")
 
-    node = json.loads((scratch / "devnet/devnet.json").read_text())["nodes"][0]["api"].removeprefix("http://")
-    config = Path("deploy/prometheus.yml").read_text().replace("127.0.0.1:7500", node).replace("15s", "1s")
-    (scratch / "prometheus.yml").write_text(config)
-    shutil.copy("deploy/alerts.yml", scratch)
+    described = json.loads((scratch / "devnet/devnet.json").read_text())
+    node, gateway = (described[kind][0]["api"].removeprefix("http://") for kind in ("nodes", "gateways"))
+    config = Path("deploy/prometheus.yml").read_text().replace("15s", "1s")
+    (scratch / "prometheus.yml").write_text(config.replace("127.0.0.1:7500", node).replace("127.0.0.1:7300", gateway))
+    (scratch / "gateway.token").write_text("devnet")
+    for rules in RULES:
+        shutil.copy(rules, scratch)
     address = free_address()
     flags = [f"--config.file={scratch}/prometheus.yml", f"--storage.tsdb.path={scratch}/series", "--log.level=error"]
     stack.enter_context(running("prometheus", *flags, f"--web.listen-address={address}"))

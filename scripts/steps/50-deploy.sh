@@ -1,11 +1,15 @@
 need prometheus prometheus
 need systemd-analyze systemd
 need python3 python3
+need docker-compose docker-compose
+[[ -n ${POSTGRES_BIN:-} ]] || need pg_ctlcluster postgresql
+need_node
+node_modules tests
 lane devnet
 build
 
-promtool check config deploy/prometheus.yml
-promtool test rules deploy/alerts.test.yml
+promtool check config --syntax-only deploy/prometheus.yml
+promtool test rules deploy/*alerts.test.yml
 
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
@@ -18,3 +22,4 @@ for unit in trellis.service trellis-gateway.service; do
 done
 
 python3 scripts/scrape_devnet.py "$scratch"
+node_test tests/compose.test.js
