@@ -5,8 +5,9 @@ import { mkdir, readFile, rename, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
+import { TRELLIS } from "../devnet.js";
 import { Firm, http } from "../gateway/firms.js";
-import { Site, eventually, run, startNetwork, startPostgres, trellis } from "../gateway/processes.js";
+import { Site, eventually, run, sqliteFile, startNetwork, startPostgres, trellis } from "../gateway/processes.js";
 
 const WRAPPING = "pkcs11:token=vault;object=wrapping";
 
@@ -99,4 +100,23 @@ test("a firm moves its customers to a wrapped seed while they pay, and an old ad
   await east.receiver.expect("remittance.received", () => true);
   assert.ok(![...east.receiver.events.values()].some(({ type, data }) => type === "deposit.received" && data.amount === "0.01"));
   for (const firm of firms) assert.equal((await firm.reconcile()).exitCode, 0);
+});
+
+test("a start exits with 1 if its token is late, and with 2 if its PIN is wrong, so that only the first is tried again", async () => {
+  const firm = new Firm(site, network, "west", sqliteFile(site, "late"), { folder: "late" });
+  await firm.configure([]);
+  await trellis("join", firm.dir, "--network", network.hash, "--seed", `127.0.0.1:${site.ports(1)}`);
+  for (const name of ["seed.key", "node.key"]) await wrap(join(firm.dir, name));
+  for (const command of [["gateway", firm.config], ["node", join(firm.dir, "node.toml")]]) {
+    await withoutToken(() => assert.rejects(trellis(...command), { code: 1, stderr: /no token called vault/ }));
+    await assert.rejects(run(TRELLIS, command, { env: { ...process.env, TRELLIS_PIN: "0000" } }), { code: 2, stderr: /cannot log in/ });
+  }
+});
+
+test("labels in a key's URI are percent-decoded, and a label with a percent sign is still found as it is", async () => {
+  await run("softhsm2-util", ["--init-token", "--free", "--label", "Firm Vault", "--pin", "1234", "--so-pin", "5678"]);
+  for (const [made, sought] of [["token=Firm Vault;object=a b", "token=Firm%20Vault;object=a%20b"], ["token=vault;object=c%2520d", "token=vault;object=c%20d"]]) {
+    await trellis("key", "new", `pkcs11:${made}`);
+    assert.equal(await trellis("key", "show", `pkcs11:${sought}`), await trellis("key", "show", `pkcs11:${made}`));
+  }
 });

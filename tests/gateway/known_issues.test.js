@@ -1,4 +1,4 @@
-// One case of each of the gateway's open bugs that no other suite shows. docs/known-issues.md describes them.
+// Cases that firms met when they first ran a gateway, and that no other suite shows.
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
@@ -6,11 +6,10 @@ import { readFile, writeFile } from "node:fs/promises";
 import { createServer, request } from "node:http";
 import { after, before, describe, test } from "node:test";
 
-import { knownBug } from "../known_bugs.js";
 import { Firm, http } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 
-describe("a gateway's open bugs", { concurrency: true }, () => {
+describe("a gateway in production", { concurrency: true }, () => {
   let site, network;
   before(async () => {
     site = await Site.open();
@@ -56,14 +55,14 @@ describe("a gateway's open bugs", { concurrency: true }, () => {
     assert.deepEqual(codes, ["unknown_payee", "unknown_payee", "too_many_look_ups", "too_many_look_ups"]);
   });
 
-  knownBug(155, test)("a gateway outlives SIGHUP", async () => {
+  test("a gateway outlives SIGHUP", async () => {
     const firm = create("north", "hang-up");
     await firm.setUp([]);
     firm.gateways[0].signal("SIGHUP");
     await assert.doesNotReject(firm.call("GET", "/v1/status"));
   });
 
-  knownBug(156, test)("a node behind an HTTP/1.1 proxy is reached, or the error names HTTP/2", async () => {
+  test("a node behind an HTTP/1.1 proxy is reached, or the error names HTTP/2", async () => {
     const proxy = createServer((asked, answer) => {
       const relay = (reply) => reply.pipe(answer.writeHead(reply.statusCode, reply.headers));
       asked.pipe(request(network.nodes[0].api + asked.url, { method: asked.method, headers: asked.headers }, relay));

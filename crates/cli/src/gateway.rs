@@ -48,7 +48,7 @@ enum Command {
     Init(InitArgs),
     /// With a firm's admin key, let a gateway hold an account, and vouch for it to other firms
     Certify(certificate::Args),
-    /// Add a token to a configuration, and print it. It counts from the gateway's next start
+    /// Add a token to a configuration, and print it. It counts from the gateway's next SIGHUP or start
     Token {
         config: PathBuf,
         /// Who it is for
@@ -134,7 +134,7 @@ struct InitArgs {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     match args.command {
-        None => serve(&args.config, args.stop_with_stdin)?,
+        None => return serve(&args.config, args.stop_with_stdin),
         Some(Command::Init(args)) => init(args)?,
         Some(Command::Certify(args)) => certificate::write(&args)?,
         Some(Command::Token {
@@ -254,7 +254,7 @@ fn operator() -> String {
     name.unwrap_or_else(|| "unknown".into())
 }
 
-fn serve(config: &Path, stop_with_stdin: bool) -> Result<()> {
+fn serve(config: &Path, stop_with_stdin: bool) -> Result<ExitCode> {
     let config = Config::load(config)?;
     start_log();
     // Each request that waits for its payment may have a connection of its own.
@@ -272,7 +272,12 @@ fn serve(config: &Path, stop_with_stdin: bool) -> Result<()> {
             std::process::exit(0)
         });
     }
-    block_on(async { match trellis_gateway::serve(config).await? {} })
+    block_on(async {
+        let Err(error) = trellis_gateway::serve(config).await;
+        ensure!(error.may_pass(), error);
+        eprintln!("error: {error}");
+        Ok(ExitCode::FAILURE)
+    })
 }
 
 fn upgrade(path: &Path, newest_books: bool) -> Result<()> {

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use rustix::process::{Signal, getpid, kill_process};
-use trellis_node::{Hooks, NodeConfig, NodeError};
+use trellis_node::{Hooks, NodeConfig};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,8 +28,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     }
     match trellis_node::run(config, Hooks::default()) {
         Ok(()) => Ok(ExitCode::SUCCESS),
-        Err(NodeError::Halt(halt)) => {
-            eprintln!("error: {halt}");
+        Err(error) if error.may_pass() => {
+            eprintln!("error: {error}");
             Ok(ExitCode::FAILURE)
         }
         Err(error) => Err(error.into()),

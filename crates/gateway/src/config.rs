@@ -281,8 +281,24 @@ impl Config {
         }
     }
 
+    pub(crate) fn screening_url(&self) -> Option<&String> {
+        self.compliance.as_ref()?.screening_url.as_ref()
+    }
+
     pub(crate) fn screens(&self) -> bool {
-        self.compliance.iter().any(|it| it.screening_url.is_some())
+        self.screening_url().is_some()
+    }
+
+    /// The tokens and rules, for the audit log. A URL can hold a secret, so only its origin is given.
+    pub(crate) fn audited(&self) -> serde_json::Value {
+        let mut rules = self.compliance.clone();
+        if let Some(url) = rules.as_mut().and_then(|it| it.screening_url.as_mut()) {
+            *url = reqwest::Url::parse(url)
+                .map(|it| it.origin().ascii_serialization())
+                .unwrap_or_default();
+        }
+        let tokens = Vec::from_iter(self.tokens.iter().map(|it| it.summary()));
+        serde_json::json!({ "listen": self.listen, "tokens": tokens, "rules": rules })
     }
 
     pub(crate) fn partners(&self) -> impl Iterator<Item = &str> {

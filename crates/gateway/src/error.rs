@@ -251,7 +251,9 @@ pub enum SetupError {
     #[error(transparent)]
     Seed(#[from] trellis_keys::key_file::KeyFileError),
     #[error(transparent)]
-    Bind(#[from] trellis_net::BindError),
+    Listen(#[from] trellis_net::ListenError),
+    #[error(transparent)]
+    Tls(#[from] trellis_net::TlsError),
 }
 
 impl SetupError {
@@ -262,7 +264,16 @@ impl SetupError {
         }
     }
 
-    /// Whether the same start may succeed later, as when the database is not up yet.
+    /// Whether a later start may succeed with the same files.
+    pub fn may_pass(&self) -> bool {
+        match self {
+            SetupError::Seed(error) => error.may_pass(),
+            SetupError::Listen(error) => error.may_pass(),
+            _ => self.may_retry(),
+        }
+    }
+
+    /// Whether a start waits for it to pass, as for a database that is not up yet.
     pub fn may_retry(&self) -> bool {
         match self {
             SetupError::Database(error) => error.may_pass(),

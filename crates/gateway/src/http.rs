@@ -14,9 +14,11 @@ use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::{Extension, Json, Router};
 use serde::de::DeserializeOwned;
 use tower::Service;
-use trellis_net::{Connection, Limits, ReadLimit, Sender, Server, holding_until_sent, open_files};
+use trellis_net::{
+    Connection, Limits, ReadLimit, Sender, Server, TlsCertificate, holding_until_sent, open_files,
+};
 
-use crate::config::{Tls, without_byte_order_mark};
+use crate::config::without_byte_order_mark;
 use crate::error::{ApiError, ErrorCode, SetupError};
 
 /// For the next request on a connection. Load balancers usually give up theirs after a minute.
@@ -33,7 +35,10 @@ const PARTNER_BYTES_PER_S: usize = 16 << 20;
 pub struct Port(Server);
 
 impl Port {
-    pub fn for_back_end(address: SocketAddr, tls: Option<&Tls>) -> Result<Port, SetupError> {
+    pub fn for_back_end(
+        address: SocketAddr,
+        tls: Option<&TlsCertificate>,
+    ) -> Result<Port, SetupError> {
         Port::bind(
             address,
             tls,
@@ -43,13 +48,16 @@ impl Port {
     }
 
     /// HTTP/2 would let a stranger, or a partner, begin thousands of requests on every connection. HTTP/1.1 allows one.
-    pub fn for_partners(address: SocketAddr, tls: Option<&Tls>) -> Result<Port, SetupError> {
+    pub fn for_partners(
+        address: SocketAddr,
+        tls: Option<&TlsCertificate>,
+    ) -> Result<Port, SetupError> {
         Port::bind(address, tls, open_files::max_api_connections(), None)
     }
 
     fn bind(
         address: SocketAddr,
-        tls: Option<&Tls>,
+        tls: Option<&TlsCertificate>,
         connections: usize,
         streams: Option<u32>,
     ) -> Result<Port, SetupError> {
@@ -61,7 +69,6 @@ impl Port {
             first_bytes: if streams.is_some() { 512 } else { 4 << 10 },
             next_request: IDLE_TIME,
         };
-        let tls = tls.map(|files| (&*files.certificate_file, &*files.key_file));
         Ok(Port(Server::bind(address, tls, limits)?))
     }
 

@@ -29,6 +29,7 @@
 //! | `office` | Reconciles the books with the ledger |
 //! | `account` | Finds the account from the seeds, opens it, and writes its base |
 //! | `policy` | Records the tokens, rules and partners of `gateway.toml`, and says which are in force |
+//! | `reload` | Reads that file and the `certificates` again on SIGHUP |
 //! | `rotation` | Moves the account and its customers to a new seed |
 //! | `operator` | What commands change in the books |
 //! | `upgrade` | Moves books from before accounts onto one |
@@ -41,6 +42,7 @@ mod account;
 mod api;
 mod books;
 mod camt053;
+mod certificates;
 mod clock;
 pub mod config;
 mod database;
@@ -65,6 +67,7 @@ mod payouts;
 mod policy;
 mod rebuild;
 mod receipts;
+mod reload;
 mod remittances;
 mod reviewer;
 mod rotation;

@@ -18,6 +18,10 @@ pub struct Metrics {
     pub follower_failures: Counter,
     pub webhooks_taken: Counter,
     pub webhooks_failed: Counter,
+    pub ready: Gauge,
+    pub reload_failed: Gauge,
+    /// By certificate.
+    pub expiries: Family<[(&'static str, &'static str); 1], Gauge>,
     pub database_up: Gauge,
     pub alarms: Gauge,
     pub ledger: Gauge,
@@ -95,6 +99,19 @@ impl Metrics {
                 "webhooks_failed",
                 "Deliveries that did not",
                 Counter::default(),
+            ),
+            ready: add(all, "ready", "Whether /ready says so", Gauge::default()),
+            reload_failed: add(
+                all,
+                "reload_failed",
+                "Whether the last reload refused a file",
+                Gauge::default(),
+            ),
+            expiries: add(
+                all,
+                "certificate_expiry_timestamp_seconds",
+                "When each certificate in use expires",
+                Family::default(),
             ),
             database_up: add(
                 all,

@@ -6,14 +6,17 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use trellis_books::AccountView;
 use trellis_client::wallet::Nodes;
 use trellis_client::{Client, ClientOptions};
+use trellis_net::TlsCertificate;
 
 use crate::SetupError;
 use crate::api::{Api, Probe};
 use crate::books::{Books, Owner};
+use crate::certificates::Certificates;
 use crate::config::{Config, read_file};
 use crate::database::{Database, DatabaseError};
 use crate::expiry::end_expired;
@@ -28,6 +31,7 @@ use crate::partners::{Identity, Partners};
 use crate::payouts::Payouts;
 use crate::policy::InForce;
 use crate::receipts::Receipts;
+use crate::reload::Reloader;
 use crate::remittances::{Counterparts, KnownPrices, Remittances, keep_details};
 use crate::reviewer::Reviewer;
 use crate::rotation::Rotation;
@@ -126,12 +130,21 @@ pub async fn upgrade_books(config: &Config, if_in_doubt: IfInDoubt) -> Result<bo
 /// Runs until it is dropped. It waits for a database that is down, and for a node if the books are new.
 pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     trellis_net::open_files::raise_limit();
-    let mut engine = start_patiently(&config).await?;
+    let hangups = signal(SignalKind::hangup()).expect("SIGHUP can be caught");
+    let (mut engine, certificates) = start_patiently(&config).await?;
     tracing::info!(firm = config.firm, listen = %config.listen, "the gateway is running");
+    let reloader = Reloader {
+        first: config,
+        certificates,
+        books: engine.books,
+        intake: engine.intake,
+        policy: engine.policy,
+        metrics: engine.metrics,
+    };
 
     // A task ends only by a bug. Going on without it would be worse than being restarted.
     let ended = tokio::select! {
-        Err(error) = engine.policy.record_file(&engine.intake) => return Err(error),
+        error = reloader.run(hangups) => return Err(error),
         ended = engine.tasks.join_next() => ended,
     };
     let Some(Err(failure)) = ended else {
@@ -140,12 +153,12 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     std::panic::resume_unwind(failure.into_panic())
 }
 
-async fn start_patiently(config: &Config) -> Result<Engine, SetupError> {
+async fn start_patiently(config: &Config) -> Result<(Engine, Certificates), SetupError> {
     let start = async || {
         upgrade_books(config, IfInDoubt::Refuse).await?;
         let mut engine = Engine::start(config).await?;
-        add_services(config, &mut engine).await?;
-        Ok::<_, SetupError>(engine)
+        let certificates = add_services(config, &mut engine).await?;
+        Ok::<_, SetupError>((engine, certificates))
     };
     loop {
         match start().await {
@@ -157,7 +170,7 @@ async fn start_patiently(config: &Config) -> Result<Engine, SetupError> {
 }
 
 /// Adds the ports, and all else that a command does not run, to the engine's tasks.
-async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupError> {
+async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificates, SetupError> {
     let Engine {
         books,
         intake,
@@ -166,15 +179,16 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
         policy,
         tasks,
     } = engine;
-    let audited = books
-        .audit("gateway", "started", &audited_settings(config))
-        .await;
+    let audited = books.audit("gateway", "started", &config.audited()).await;
     audited.map_err(|_| SetupError::Unaudited)?;
     let http = crate::http::client(read_roots(config)?.as_deref())?;
-    let screening_url = config
-        .compliance
-        .as_ref()
-        .and_then(|it| it.screening_url.clone());
+    let tls =
+        (config.tls.as_ref()).map(|it| TlsCertificate::read(&it.certificate_file, &it.key_file));
+    let mut certificates = Certificates {
+        tls: tls.transpose()?,
+        partner: None,
+    };
+    let screening_url = config.screening_url().cloned();
     let webhooks =
         (config.webhook.as_ref()).map(|hook| Webhooks::new(hook, screening_url, http.clone()));
     let webhooks = webhooks.transpose()?.map(Arc::new);
@@ -190,12 +204,13 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
     let mut counterparts = None;
     if let Some(part) = &config.remittances {
         let (identity, keys) = Identity::read(&part.certificate_file, books)?;
+        certificates.partner = Some(identity.clone());
         let partners = Arc::new(Partners::new(&identity, &part.partners, &http, books));
         let payees = Arc::new(Payees::new(books, part, webhooks, partners.clone()));
         let desk = Arc::new(Desk::new(part, books.clone(), orders.clone())?);
         let authorizer = Authorizer::new(books, intake.clone(), payees.clone(), desk.clone());
         let server = PartnerServer::new(identity, &keys, part, policy.clone(), authorizer);
-        let port = Port::for_partners(part.listen, config.tls.as_ref())?;
+        let port = Port::for_partners(part.listen, certificates.tls.as_ref())?;
         tasks.spawn(port.serve(server.router(), |_| false));
         tasks.spawn(keep_details(books.clone(), partners.clone()));
         let prices = Arc::<KnownPrices>::default();
@@ -238,23 +253,15 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
         office: Office::new(books.clone(), Nodes::new(nodes.clone())?),
         receipts: Receipts::new(config, books.clone(), Nodes::new(nodes.clone())?),
         intake: intake.clone(),
+        certificates: certificates.clone(),
         probe: Probe::default(),
         metrics: metrics.clone(),
     };
-    tasks.spawn(api.serve(Port::for_back_end(config.listen, config.tls.as_ref())?));
-    Ok(())
-}
-
-/// The file's tokens and rules. A URL can hold a secret, so only its origin is given.
-fn audited_settings(config: &Config) -> serde_json::Value {
-    let mut rules = config.compliance.clone();
-    if let Some(url) = rules.as_mut().and_then(|it| it.screening_url.as_mut()) {
-        *url = reqwest::Url::parse(url)
-            .map(|it| it.origin().ascii_serialization())
-            .unwrap_or_default();
-    }
-    let tokens = Vec::from_iter(config.tokens.iter().map(|it| it.summary()));
-    serde_json::json!({ "listen": config.listen, "tokens": tokens, "rules": rules })
+    tasks.spawn(api.serve(Port::for_back_end(
+        config.listen,
+        certificates.tls.as_ref(),
+    )?));
+    Ok(certificates)
 }
 
 fn read_roots(config: &Config) -> Result<Option<Vec<u8>>, SetupError> {

@@ -28,6 +28,16 @@ pub enum KeyFileError {
     Token(PathBuf, TokenError),
 }
 
+impl KeyFileError {
+    /// Whether its token may only be late. A refused PIN never counts, since trying it again would lock the token.
+    pub fn may_pass(&self) -> bool {
+        matches!(
+            self,
+            KeyFileError::Token(_, TokenError::Absent(_) | TokenError::Failed(_))
+        )
+    }
+}
+
 /// A new key from the system's randomness.
 pub fn generate() -> SecretKey {
     SecretKey::from_seed(rand::random())

@@ -10,6 +10,7 @@ use cryptoki::mechanism::aead::GcmParams;
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
 use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle};
 use cryptoki::session::{Session, UserType};
+use percent_encoding::percent_decode_str;
 use trellis_ledger::{Hash, PublicKey, Signature};
 
 pub const SCHEME: &str = "pkcs11:";
@@ -75,6 +76,7 @@ impl Drop for Module {
     }
 }
 
+/// Its labels are still percent-encoded. One also names whatever has just that label, such as a key called `a%20b`.
 struct Uri {
     module: String,
     token: String,
@@ -88,7 +90,7 @@ impl Uri {
             match part.split_once('=') {
                 Some(("token", label)) => token = Some(label.into()),
                 Some(("object", label)) => object = Some(label.into()),
-                Some(("module-path", path)) => module = Some(path.into()),
+                Some(("module-path", path)) => module = Some(decoded(path)),
                 _ => return Err(TokenError::Uri),
             }
         }
@@ -98,6 +100,10 @@ impl Uri {
             object: object.ok_or(TokenError::Uri)?,
         })
     }
+}
+
+fn decoded(text: &str) -> String {
+    percent_decode_str(text).decode_utf8_lossy().into()
 }
 
 impl TokenKey {
@@ -121,16 +127,21 @@ impl TokenKey {
             module
                 .0
                 .get_token_info(*slot)
-                .is_ok_and(|info| info.label() == token)
+                .is_ok_and(|info| info.label() == token || info.label() == decoded(&token))
         };
         let slot = module.0.get_slots_with_token()?.into_iter().find(has_label);
         let slot = slot.ok_or_else(|| TokenError::Absent(token.clone()))?;
         let session = module.0.open_rw_session(slot)?;
         let login = session.login(UserType::User, Some(&pin.into()));
         login.map_err(|error| TokenError::Login(token, error))?;
+        let as_written = session.find_objects(&[Attribute::Label(object.clone().into())])?;
         Ok(TokenKey {
             session,
-            label: object,
+            label: if as_written.is_empty() {
+                decoded(&object)
+            } else {
+                object
+            },
             _module: module,
         })
     }

@@ -11,10 +11,12 @@ mod holding;
 pub mod open_files;
 mod read_limit;
 mod server;
+mod tls;
 mod token_bucket;
 
 pub use connection::{Connection, Overrun, Sender};
 pub use holding::{holding, holding_until_sent};
 pub use read_limit::ReadLimit;
-pub use server::{BindError, Limits, Server};
+pub use server::{Limits, ListenError, Server};
+pub use tls::{TlsCertificate, TlsError};
 pub use token_bucket::TokenBucket;

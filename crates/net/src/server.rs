@@ -5,7 +5,6 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::path::{Path, PathBuf};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +15,6 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
@@ -25,6 +23,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::connection::{Connection, MeteredStream, Overrun};
 use crate::read_limit::{MIN_BYTES_PER_S, ReadLimit};
+use crate::tls::TlsCertificate;
 
 const MAX_HEADER_BYTES: usize = 16 << 10;
 /// A streamed reply of HTTP/2 is asked for no more while this much of it waits to be sent.
@@ -53,13 +52,22 @@ pub struct Limits {
 }
 
 #[derive(Debug, thiserror::Error)]
-pub enum BindError {
-    #[error(
-        "cannot listen on {0}: {1}; stop whatever uses it, or change `listen` in the configuration"
-    )]
-    Listen(SocketAddr, io::Error),
-    #[error("cannot use {} for TLS: {}", .0.display(), .1)]
-    Certificate(PathBuf, String),
+#[error(
+    "cannot listen on {address}: {error}; stop whatever uses it, or change `listen` in the configuration"
+)]
+pub struct ListenError {
+    pub address: String,
+    pub error: io::Error,
+}
+
+impl ListenError {
+    /// The program before may not have let go of the port yet, or the machine may not have its address yet.
+    pub fn may_pass(&self) -> bool {
+        matches!(
+            self.error.kind(),
+            io::ErrorKind::AddrInUse | io::ErrorKind::AddrNotAvailable
+        )
+    }
 }
 
 pub struct Server {
@@ -74,15 +82,12 @@ struct Shared {
 }
 
 impl Server {
-    /// `tls` is the files of a certificate chain and of its key.
     pub fn bind(
         address: SocketAddr,
-        tls: Option<(&Path, &Path)>,
+        tls: Option<&TlsCertificate>,
         limits: Limits,
-    ) -> Result<Server, BindError> {
-        let tls = tls
-            .map(|(chain, key)| acceptor(chain, key, &limits))
-            .transpose()?;
+    ) -> Result<Server, ListenError> {
+        let tls = tls.map(|it| it.acceptor(limits.streams.is_some()));
         let listen = || {
             let socket = if address.is_ipv4() {
                 TcpSocket::new_v4()
@@ -95,7 +100,10 @@ impl Server {
         };
         let http = http(&limits);
         Ok(Server {
-            listener: listen().map_err(|error| BindError::Listen(address, error))?,
+            listener: listen().map_err(|error| ListenError {
+                address: address.to_string(),
+                error,
+            })?,
             shared: Arc::new(Shared { tls, http, limits }),
         })
     }
@@ -267,30 +275,6 @@ fn http(limits: &Limits) -> Builder<TokioExecutor> {
         .max_pending_accept_reset_streams(1_024)
         .auto_date_header(false);
     http
-}
-
-fn acceptor(chain_file: &Path, key_file: &Path, limits: &Limits) -> Result<TlsAcceptor, BindError> {
-    let unusable = |file: &Path, error: &dyn std::fmt::Display| {
-        BindError::Certificate(file.into(), error.to_string())
-    };
-    let chain = CertificateDer::pem_file_iter(chain_file).and_then(Iterator::collect);
-    let chain = chain.map_err(|error| unusable(chain_file, &error))?;
-    let key = PrivateKeyDer::from_pem_file(key_file).map_err(|error| unusable(key_file, &error))?;
-    #[allow(
-        deprecated,
-        reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone"
-    )]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let config =
-        rustls::ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
-    let config =
-        config.and_then(|config| config.with_no_client_auth().with_single_cert(chain, key));
-    let mut config = config.map_err(|error| unusable(chain_file, &error))?;
-    config
-        .alpn_protocols
-        .extend(limits.streams.map(|_| b"h2".into()));
-    config.alpn_protocols.push(b"http/1.1".into());
-    Ok(Arc::new(config).into())
 }
 
 #[cfg(test)]

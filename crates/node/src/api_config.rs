@@ -128,6 +128,14 @@ impl Default for ApiConfig {
 }
 
 impl ApiConfig {
+    /// Those of the certificate chain and of its key.
+    pub(crate) fn tls_files(&self) -> Option<(&Path, &Path)> {
+        Option::zip(
+            self.certificate_file.as_deref(),
+            self.certificate_key_file.as_deref(),
+        )
+    }
+
     pub fn check(&self) -> Result<(), ApiConfigError> {
         if self.certificate_file.is_some() != self.certificate_key_file.is_some() {
             return Err(ApiConfigError::HalfCertificate);

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
+use object_store::path::{Path as Key, PathPart};
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 use parking_lot::Mutex;
@@ -91,8 +92,9 @@ pub fn open_archive(location: &str) -> Result<Arc<Objects>, NodeError> {
     Ok(Arc::new(Objects::new(location, Some(store))?))
 }
 
+/// To the folder, or to the whole bucket.
 fn connect(location: &str, s3: AmazonS3Builder) -> object_store::Result<Arc<dyn ObjectStore>> {
-    let Some(path) = location.strip_prefix(S3) else {
+    let Some((bucket, _)) = bucket_and_prefix(location) else {
         return Ok(Arc::new(
             LocalFileSystem::new_with_prefix(location)?.with_fsync(true),
         ));
@@ -103,7 +105,6 @@ fn connect(location: &str, s3: AmazonS3Builder) -> object_store::Result<Arc<dyn 
         reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone"
     )]
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
     let s3 = s3
         .with_bucket_name(bucket)
         .with_config(
@@ -114,12 +115,40 @@ fn connect(location: &str, s3: AmazonS3Builder) -> object_store::Result<Arc<dyn 
             retry_timeout: RETRY_TIME,
             ..RetryConfig::default()
         });
-    Ok(Arc::new(PrefixStore::new(s3.build()?, prefix)))
+    Ok(Arc::new(s3.build()?))
+}
+
+fn bucket_and_prefix(location: &str) -> Option<(&str, &str)> {
+    let path = location.strip_prefix(S3)?;
+    Some(path.split_once('/').unwrap_or((path, "")))
+}
+
+async fn find(
+    root: Option<Arc<dyn ObjectStore>>,
+    location: String,
+) -> object_store::Result<Arc<dyn ObjectStore>> {
+    let Some(root) = root else {
+        return tokio::task::spawn_blocking(move || connect(&location, AmazonS3Builder::new()))
+            .await?;
+    };
+    let Some((_, prefix)) = bucket_and_prefix(&location) else {
+        return Ok(root);
+    };
+    let parts = prefix.split('/').filter(|it| !it.is_empty());
+    let encoded = Key::from(prefix);
+    let mut prefix = Result::from_iter(parts.map(PathPart::parse)).unwrap_or(encoded.clone());
+    // An archive that was begun before version 0.2 has its prefix percent-encoded, and stays there.
+    if prefix != encoded && root.list(Some(&encoded)).try_next().await?.is_some() {
+        prefix = encoded;
+    }
+    Ok(Arc::new(PrefixStore::new(root, prefix)))
 }
 
 pub struct Objects {
     location: String,
-    /// Empty until a request has found the folder.
+    /// `None` for a folder that has not been looked for.
+    root: Option<Arc<dyn ObjectStore>>,
+    /// Empty until a request has found the archive.
     store: Arc<OnceCell<Arc<dyn ObjectStore>>>,
     thread: TaskThread,
     is_interrupted: watch::Sender<bool>,
@@ -128,10 +157,11 @@ pub struct Objects {
 }
 
 impl Objects {
-    fn new(location: &str, store: Option<Arc<dyn ObjectStore>>) -> io::Result<Objects> {
+    fn new(location: &str, root: Option<Arc<dyn ObjectStore>>) -> io::Result<Objects> {
         Ok(Objects {
             location: location.into(),
-            store: Arc::new(OnceCell::new_with(store)),
+            root,
+            store: Arc::default(),
             hung_at: Mutex::default(),
             thread: TaskThread::spawn("archive", Priority::Background, || ())?,
             is_interrupted: watch::Sender::new(false),
@@ -148,12 +178,13 @@ impl Objects {
     }
 
     fn store(&self) -> impl Future<Output = object_store::Result<Arc<dyn ObjectStore>>> + use<> {
-        let (store, location) = (self.store.clone(), self.location.clone());
-        let find = move || connect(&location, AmazonS3Builder::new());
+        let (root, store, location) =
+            (self.root.clone(), self.store.clone(), self.location.clone());
         async move {
-            let found =
-                store.get_or_try_init(|| async { tokio::task::spawn_blocking(find).await? });
-            found.await.cloned()
+            store
+                .get_or_try_init(|| find(root, location))
+                .await
+                .cloned()
         }
     }
 

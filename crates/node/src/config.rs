@@ -190,7 +190,7 @@ const NOTES: &[Note] = &[
         key: "listen",
         comment: "Where clients connect, and where the console and the metrics are. Beyond loopback it needs the certificate\n\
          below, and a table like this for each client. `printf %s TOKEN | sha256sum` gives the hash.\n\
-         On SIGHUP the node reads these tables again, so that tokens can be added and revoked without a restart.\n  \
+         On SIGHUP the node reads these tables and the certificate again, so that tokens can be added and revoked without a restart.\n  \
          [[api.clients]]\n  name = \"wallets\"\n  token_sha256 = \"...\"\n  requests_per_s = 2000",
         example: "",
     },

@@ -18,12 +18,10 @@ pub enum NodeError {
     Restart(#[from] trellis_client::restarts::RestartFileError),
     #[error(transparent)]
     Folder(#[from] FolderError),
-    #[error(
-        "cannot listen on {address}: {error}; stop whatever uses it, or change `listen` in the configuration"
-    )]
-    Listen { address: String, error: io::Error },
     #[error(transparent)]
-    BindApi(#[from] trellis_net::BindError),
+    Listen(#[from] trellis_net::ListenError),
+    #[error(transparent)]
+    Tls(#[from] trellis_net::TlsError),
     #[error(
         "the data folder holds no readable genesis, and there is nobody to fetch it from; \
          list some of the network's nodes under `seeds` in the configuration"
@@ -45,6 +43,18 @@ pub enum NodeError {
     System(#[from] io::Error),
     #[error(transparent)]
     Restore(#[from] trellis_store::RestoreError),
+}
+
+impl NodeError {
+    /// Whether a later start may succeed with the same files.
+    pub fn may_pass(&self) -> bool {
+        match self {
+            NodeError::Key(error) => error.may_pass(),
+            NodeError::Listen(error) => error.may_pass(),
+            NodeError::Halt(_) => true,
+            _ => false,
+        }
+    }
 }
 
 impl From<StorageError> for NodeError {

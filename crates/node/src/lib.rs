@@ -32,6 +32,7 @@ mod logging;
 mod metrics;
 mod preparer;
 mod recaller;
+mod reload;
 mod restore;
 mod run;
 mod safety_checker;

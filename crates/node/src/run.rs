@@ -1,15 +1,14 @@
 //! Starting a node's parts, and stopping them.
 
-use std::error::Error;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 use trellis_ledger::NEWEST_PROTOCOL;
 use trellis_ledger::{Genesis, SecretKey};
+use trellis_net::TlsCertificate;
 use trellis_replica::{Config, Halt, Replica, Storage, StorageError};
 use trellis_store::{Opened, Store, Unfinished, Writer, read_genesis, write_genesis};
 
@@ -27,6 +26,7 @@ use crate::links::Links;
 use crate::metrics::Metrics;
 use crate::preparer::Preparer;
 use crate::recaller::Recaller;
+use crate::reload::Reloadable;
 use crate::safety_checker::SafetyChecker;
 use crate::threads::{Priority, TaskThread, Thread};
 use crate::turns::Turns;
@@ -42,7 +42,7 @@ const REOPEN_GAP: Duration = Duration::from_secs(2);
 /// How long a node that is stopping goes on copying its last ledgers to the archive.
 const LAST_ARCHIVING: Duration = Duration::from_secs(20);
 
-/// Runs a node until SIGTERM or SIGINT. On SIGHUP it reloads the API's clients from its configuration file.
+/// Runs a node until SIGTERM or SIGINT. On SIGHUP it reloads the API's clients and certificate.
 pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     logging::start(&config.log);
     trellis_net::open_files::raise_limit();
@@ -51,7 +51,9 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     let mark = folder.tokens_mark();
     let tokens = Tokens::remembered(&mark)?.updated(&config.api.clients)?;
     tokens.remember(&mark)?;
+    let tls = (config.api.tls_files()).map(|(chain, key)| TlsCertificate::read(chain, key));
     let node = Node {
+        tls: tls.transpose()?,
         tokens: watch::Sender::new(tokens),
         config,
         hooks,
@@ -64,10 +66,13 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
         let _inside = reloader.handle.enter();
         signal(SignalKind::hangup())?
     };
-    let file = node.config.file.clone();
-    reloader
-        .handle
-        .spawn(reload_tokens(hangups, file, mark, node.tokens.clone()));
+    let reloadable = Reloadable {
+        file: node.config.file.clone(),
+        tokens_mark: mark,
+        tokens: node.tokens.clone(),
+        tls: node.tls.clone(),
+    };
+    reloader.handle.spawn(reloadable.reload_on(hangups));
     loop {
         let began = Instant::now();
         // Dropping the runtime ends the API's tasks, which hold on to the store and the port.
@@ -103,36 +108,10 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     }
 }
 
-async fn reload_tokens(
-    mut hangups: Signal,
-    file: Option<PathBuf>,
-    mark: PathBuf,
-    tokens: watch::Sender<Tokens>,
-) {
-    let load = || -> Result<Tokens, Box<dyn Error>> {
-        let config = NodeConfig::load(file.as_ref().ok_or("this node has no configuration file")?)?;
-        Ok(tokens.borrow().updated(&config.api.clients)?)
-    };
-    while hangups.recv().await.is_some() {
-        match load() {
-            Ok(loaded) => {
-                // A disk that fails must not keep a token from being revoked.
-                if let Err(error) = loaded.remember(&mark) {
-                    tracing::error!("cannot record that the API requires tokens: {error}");
-                }
-                tokens.send_replace(loaded);
-                tracing::info!(
-                    "reloaded the API's clients; other settings change only at a restart"
-                );
-            }
-            Err(error) => tracing::error!("the API's clients stay as they were: {error}"),
-        }
-    }
-}
-
 struct Node {
     config: NodeConfig,
     tokens: watch::Sender<Tokens>,
+    tls: Option<TlsCertificate>,
     hooks: Hooks,
     key: SecretKey,
     folder: DataFolder,
@@ -276,6 +255,7 @@ impl Node {
         let Node {
             config,
             tokens,
+            tls,
             hooks,
             key,
             folder,
@@ -326,6 +306,7 @@ impl Node {
         api::start(
             &config.api_within_budget(),
             tokens,
+            tls.as_ref(),
             &indexes,
             key.public(),
             handle,

@@ -363,7 +363,16 @@ impl Client {
             while let Some(source) = cause.source() {
                 cause = source;
             }
-            self.unreachable(cause)
+            // What speaks only HTTP/1.1 hangs up, answers with what is no frame, or refuses the TLS handshake.
+            let is_connected = error
+                .downcast_ref()
+                .is_some_and(|it: &legacy::Error| !it.is_connect());
+            match is_connected || cause.to_string().contains("NoApplicationProtocol") {
+                true => {
+                    self.unreachable(format!("{cause}; any proxy in between must speak HTTP/2"))
+                }
+                false => self.unreachable(cause),
+            }
         })
     }
 

@@ -56,10 +56,14 @@ pub async fn status(api: &Api) -> Result<Status, ApiError> {
 #[utoipa::path(get, path = "/ready", tag = "operations", security(()),
     responses((status = 200, description = "The database answers, and the books are in sync", body = String)))]
 pub async fn get_ready(api: Shared) -> Result<&'static str, ApiError> {
+    check_ready(&api).await.and(Ok("ready\n"))
+}
+
+async fn check_ready(api: &Api) -> Result<(), ApiError> {
     api.probe.check_ready(&api.books).await?;
     api.policy.check_recorded()?;
     api.intake.check_heard()?;
-    Ok("ready\n")
+    api.certificates.check_ready()
 }
 
 /// Metrics for Prometheus
@@ -68,7 +72,15 @@ pub async fn get_ready(api: Shared) -> Result<&'static str, ApiError> {
 #[utoipa::path(get, path = "/metrics", tag = "operations", responses((status = 200, description = "As text", body = String)))]
 pub async fn get_metrics(api: Shared, caller: Caller) -> Result<impl IntoResponse, ApiError> {
     caller.needs(Scope::Metrics)?;
-    let (metrics, status) = (&api.metrics, status(&api).await);
+    let (metrics, (status, ready)) = (&api.metrics, tokio::join!(status(&api), check_ready(&api)));
+    metrics.ready.set(ready.is_ok().into());
+    for (name, expires_s) in api.certificates.expiries() {
+        let labels = [("certificate", name)];
+        metrics
+            .expiries
+            .get_or_create(&labels)
+            .set(expires_s as i64);
+    }
     metrics.database_up.set(status.is_ok().into());
     if let Ok(status) = status {
         metrics.alarms.set(status.alarms as i64);

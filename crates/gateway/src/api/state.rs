@@ -8,6 +8,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 use super::probe::Probe;
 use crate::books::Books;
+use crate::certificates::Certificates;
 use crate::error::{ApiError, ErrorCode};
 use crate::intake::Intake;
 use crate::metrics::Metrics;
@@ -29,6 +30,7 @@ pub struct Api {
     pub payouts: Arc<Payouts>,
     pub office: Office,
     pub receipts: Receipts,
+    pub certificates: Certificates,
     pub probe: Probe,
     pub metrics: Arc<Metrics>,
 }

@@ -6,6 +6,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use trellis_ledger::trust::TrustMap;
 use trellis_ledger::{Domain, Hash, PublicKey, SecretKey, Signature};
@@ -51,6 +52,24 @@ impl Certificate {
             expires_ms,
             signature,
         }
+    }
+
+    /// With the keys of the seed that it is for.
+    fn read(path: &Path, books: &Books) -> Result<(Certificate, Arc<Keys>), SetupError> {
+        let certificate: Certificate = serde_json::from_slice(&read_file(path)?)
+            .map_err(|error| SetupError::file(path, error))?;
+        let mut seeds = books.seeds().all().into_iter();
+        let keys = seeds.find(|keys| keys.identity().public() == certificate.gateway_key);
+        let Some(keys) = keys.filter(|_| certificate.firm == books.firm()) else {
+            return Err(SetupError::file(
+                path,
+                format!(
+                    "it is for another firm or another seed. If the seed has been changed, put {} back; otherwise see `trellis gateway certify`",
+                    books.seeds().next_file().display()
+                ),
+            ));
+        };
+        Ok((certificate, keys))
     }
 
     pub(crate) fn check(
@@ -107,25 +126,14 @@ pub enum Context<'a> {
 pub struct Identity {
     network: Hash,
     key: SecretKey,
-    certificate: Certificate,
+    firm: String,
+    certificate: RwLock<Certificate>,
 }
 
 impl Identity {
     /// The gateway deals with partners under the seed that its certificate is for, whose keys this also returns.
     pub fn read(path: &Path, books: &Books) -> Result<(Arc<Identity>, Arc<Keys>), SetupError> {
-        let certificate: Certificate = serde_json::from_slice(&read_file(path)?)
-            .map_err(|error| SetupError::file(path, error))?;
-        let mut seeds = books.seeds().all().into_iter();
-        let keys = seeds.find(|keys| keys.identity().public() == certificate.gateway_key);
-        let Some(keys) = keys.filter(|_| certificate.firm == books.firm()) else {
-            return Err(SetupError::file(
-                path,
-                format!(
-                    "it is for another firm or another seed. If the seed has been changed, put {} back; otherwise see `trellis gateway certify`",
-                    books.seeds().next_file().display()
-                ),
-            ));
-        };
+        let (certificate, keys) = Certificate::read(path, books)?;
         // Only a warning: payments need no certificate, and the books may be behind a change of the admin key.
         if let Err(why) = certificate.check(&books.network(), books.roster().map(), now_ms()) {
             tracing::warn!(%why, "partners will refuse this gateway");
@@ -134,16 +142,36 @@ impl Identity {
         Ok((identity.into(), keys))
     }
 
+    /// Takes another certificate for the same key, if partners would believe it.
+    pub fn renew(&self, path: &Path, books: &Books) -> Result<(), SetupError> {
+        let (certificate, _) = Certificate::read(path, books)?;
+        if certificate.gateway_key != self.key.public() {
+            return Err(SetupError::file(
+                path,
+                "it is for another seed, which takes a restart",
+            ));
+        }
+        let checked = certificate.check(&self.network, books.roster().map(), now_ms());
+        checked.map_err(|why| SetupError::file(path, why))?;
+        *self.certificate.write() = certificate;
+        Ok(())
+    }
+
     fn new(network: Hash, key: SecretKey, certificate: Certificate) -> Identity {
         Identity {
             network,
             key,
-            certificate,
+            firm: certificate.firm.clone(),
+            certificate: certificate.into(),
         }
     }
 
     pub fn firm(&self) -> &str {
-        &self.certificate.firm
+        &self.firm
+    }
+
+    pub fn expires_ms(&self) -> u64 {
+        self.certificate.read().expires_ms
     }
 
     pub fn seal(&self, context: Context, message: &impl Serialize, now_ms: u64) -> Envelope {
@@ -152,7 +180,7 @@ impl Identity {
             .key
             .sign(&self.digest(self.firm(), context, now_ms, &message));
         Envelope {
-            certificate: self.certificate.clone(),
+            certificate: self.certificate.read().clone(),
             sent_ms: now_ms,
             message,
             signature,
@@ -262,7 +290,7 @@ mod tests {
             ),
             (
                 Envelope {
-                    certificate: east.certificate.clone(),
+                    certificate: east.certificate.read().clone(),
                     ..honest.clone()
                 },
                 Impostor::BadSignature,

@@ -62,6 +62,28 @@ impl File<'_> {
         }
     }
 
+    /// It fails for a file that an operator must mend.
+    pub fn checked_standing(
+        &self,
+        recorded: Option<&Policy>,
+        assets: &Assets,
+    ) -> Result<Standing, SetupError> {
+        let drops_rules =
+            self.config.compliance.is_none() && recorded.is_some_and(|it| it.rules.is_some());
+        match self.standing(recorded, assets) {
+            Standing::Unclear => Err(SetupError::file(
+                &self.config.path,
+                format!(
+                    "it may be an older file than the one whose tokens, rules and partners are in force. Use the newest, or set \
+                     `revision = {}` if this one is meant to replace it",
+                    recorded.map_or(0, |it| it.revision) + 1
+                ),
+            )),
+            Standing::Edited if drops_rules => Err(SetupError::RulesRemoved),
+            standing => Ok(standing),
+        }
+    }
+
     /// New or restored books may yet have to learn of it.
     pub fn unknown_asset(&self, assets: &Assets) -> Option<&String> {
         let rules = self.config.compliance.as_ref()?;
@@ -121,7 +143,7 @@ impl File<'_> {
         if fs::metadata(path)?.permissions().readonly() {
             return Err(io::ErrorKind::PermissionDenied.into());
         } else if modified_ms(path)? != self.config.modified_ms {
-            return Err(io::Error::other("it has changed since the start"));
+            return Err(io::Error::other("it has changed since it was read"));
         }
         let start = text.len() - text.trim_start_matches('\u{feff}').len();
         let found: Numbered = toml::from_str(&text[start..]).map_err(io::Error::other)?;

@@ -1,5 +1,5 @@
 //! The tokens, rules and partners that are in force. The log says which those are, so no older file or backup can bring
-//! one back. A start records what has been edited in `gateway.toml`.
+//! one back. A start or a reload records what has been edited in `gateway.toml`.
 
 mod file;
 #[cfg(test)]
@@ -31,7 +31,7 @@ pub struct InForce(Arc<Shared>);
 
 struct Shared {
     books: Arc<Books>,
-    config: Config,
+    config: RwLock<Arc<Config>>,
     /// The newest that has been read, and the ledger that recorded it.
     known: RwLock<Option<(u64, Policy)>>,
     /// Whether the log has all that this gateway's file has to say.
@@ -55,7 +55,7 @@ impl InForce {
     pub fn new(books: Arc<Books>, config: &Config) -> InForce {
         InForce(Arc::new(Shared {
             books,
-            config: config.clone(),
+            config: RwLock::new(config.clone().into()),
             known: RwLock::default(),
             has_file: watch::Sender::new(false),
         }))
@@ -92,8 +92,11 @@ impl InForce {
         if *self.0.has_file.borrow() {
             return Ok(());
         }
-        Err(
-            ErrorCode::TryLater.because(match self.file().unknown_asset(self.0.books.assets()) {
+        Err(ErrorCode::TryLater.because(
+            match self
+                .file(&self.config())
+                .unknown_asset(self.0.books.assets())
+            {
                 Some(code) => format!(
                     "the gateway's [compliance] names the asset {code}, which its books do not have"
                 ),
@@ -101,20 +104,29 @@ impl InForce {
                     "the gateway has not caught up with the ledger; send the same request again"
                         .into()
                 }
-            }),
-        )
+            },
+        ))
     }
 
     /// A token has the scopes that both the file and the log give it, so either can revoke it. Until the books have
     /// caught up, it goes by the file.
     pub fn token(&self, secret: &str) -> Option<Token> {
         let (known, sha256) = (self.0.known.read(), Token::digest(secret));
-        let mut token = (self.0.config.tokens.iter().find(|it| it.sha256 == sha256))?.clone();
+        let mut token = (self
+            .0
+            .config
+            .read()
+            .tokens
+            .iter()
+            .find(|it| it.sha256 == sha256))?
+        .clone();
         if let Some((_, policy)) = known.as_ref().filter(|_| *self.0.has_file.borrow()) {
             let hash = hash_of_token(self.0.books.keys(), sha256);
             let (name, grant) = policy.tokens.iter().find(|(_, it)| it.hash == hash)?;
             let granted = || grant.scopes.iter().map(|it| it.as_str().parse());
-            token.scopes.retain(|scope| granted().any(|it| it == Ok(*scope)));
+            token
+                .scopes
+                .retain(|scope| granted().any(|it| it == Ok(*scope)));
             name.as_str().clone_into(&mut token.name);
         }
         Some(token)
@@ -126,6 +138,33 @@ impl InForce {
             .iter()
             .flat_map(|(_, it)| &it.partners)
             .any(|it| it.as_str() == firm)
+    }
+
+    pub fn config(&self) -> Arc<Config> {
+        self.0.config.read().clone()
+    }
+
+    /// Whether a running gateway can take `config`, as far as that can be told without the database.
+    pub fn check_file(&self, config: &Config) -> Result<(), SetupError> {
+        if config.screening_url() != self.config().screening_url() {
+            return Err(SetupError::file(
+                &config.path,
+                "a change of `screening_url` takes a restart",
+            ));
+        }
+        let (file, known, assets) = (
+            self.file(config),
+            self.0.known.read(),
+            self.0.books.assets(),
+        );
+        let recorded = known.as_ref().map(|(_, it)| it);
+        file.checked_standing(recorded, assets)?;
+        file.policy(config.revision, recorded, assets).map(drop)
+    }
+
+    /// The tokens that it lacks are refused at once. The rest counts after `record_file`.
+    pub fn replace_file(&self, config: Arc<Config>) {
+        *self.0.config.write() = config;
     }
 
     /// Records the file's edits, once the books have caught up. It fails only if an operator must mend the file.
@@ -142,14 +181,14 @@ impl InForce {
         intake: &Intake,
         numbered: &mut Option<u64>,
     ) -> Result<bool, SetupError> {
-        let (file, config, assets) = (self.file(), &self.0.config, self.0.books.assets());
+        let (config, assets) = (self.config(), self.0.books.assets());
+        let file = self.file(&config);
         let Ok((since, recorded)) = self.read().await else {
             sleep(PAUSE_AFTER_FAILURE).await;
             return Ok(false);
         };
         let last = recorded.as_ref().map_or(0, |it| it.revision);
-        let refuse = |why: String| Err(SetupError::file(&config.path, why));
-        match file.standing(recorded.as_ref(), assets) {
+        match file.checked_standing(recorded.as_ref(), assets)? {
             Standing::Edited => {}
             Standing::InForce => {
                 if config.revision < last && numbered.is_none() {
@@ -157,24 +196,16 @@ impl InForce {
                 }
                 return Ok(true);
             }
-            Standing::Older => {
+            Standing::Older | Standing::Unclear => {
                 tracing::warn!(
-                    "gateway.toml is an older file, so it adds no token or partner and changes no rule, and the tokens that it lacks are refused only here; if it is meant to replace the newest, set `revision = {}`",
+                    "gateway.toml is an older file, so it adds no token or partner and changes no rule, and the tokens that it lacks are refused only here; \
+                     if it is meant to replace the newest, set `revision = {}`",
                     last + 1
                 );
                 return Ok(true);
             }
-            Standing::Unclear => {
-                return refuse(format!(
-                    "it may be an older file than the one whose tokens, rules and partners are in force. Use the newest, or set \
-                     `revision = {}` if this one is meant to replace it",
-                    last + 1
-                ));
-            }
         }
-        if config.compliance.is_none() && recorded.as_ref().is_some_and(|it| it.rules.is_some()) {
-            return Err(SetupError::RulesRemoved);
-        } else if let Some(code) = file.unknown_asset(assets) {
+        if let Some(code) = file.unknown_asset(assets) {
             tracing::warn!(
                 code,
                 "[compliance] names an asset that the books lack, and nothing is done until they have it"
@@ -195,9 +226,8 @@ impl InForce {
         );
         match asked.await.map(|it| it.decision) {
             Ok(Decision::Malformed) => {
-                return refuse(
-                    "its tokens, rules and partners take over 60 KiB; delete some tokens".into(),
-                );
+                let why = "its tokens, rules and partners take over 60 KiB; delete some tokens";
+                return Err(SetupError::file(&config.path, why));
             }
             Ok(_) => {}
             Err(_) => sleep(PAUSE_AFTER_FAILURE).await,
@@ -206,7 +236,7 @@ impl InForce {
     }
 
     fn number_file(&self, revision: u64) -> bool {
-        let written = self.file().write_revision(revision);
+        let written = self.file(&self.config()).write_revision(revision);
         if let Err(error) = &written {
             tracing::info!(%error, "cannot raise `revision` in gateway.toml, so an older file is told by its time");
         }
@@ -234,9 +264,9 @@ impl InForce {
         Ok((ledger, policy))
     }
 
-    fn file(&self) -> File<'_> {
+    fn file<'a>(&'a self, config: &'a Config) -> File<'a> {
         File {
-            config: &self.0.config,
+            config,
             keys: self.0.books.keys(),
         }
     }

@@ -46,10 +46,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use coalescing::sleep_if_coalescing;
+use prometheus_client::metrics::gauge::Gauge;
 pub use routes::openapi;
 use tokio::sync::watch;
 use trellis_ledger::PublicKey;
-use trellis_net::{BindError, Limits, Server, open_files};
+use trellis_net::{Limits, ListenError, Server, TlsCertificate, open_files};
 
 use self::access::AccessControl;
 use self::clients::Clients;
@@ -64,13 +65,15 @@ use crate::handle::Handle;
 pub(crate) fn start(
     config: &ApiConfig,
     mut tokens: watch::Receiver<Tokens>,
+    tls: Option<&TlsCertificate>,
     index_folder: &Path,
     key: PublicKey,
     handle: Handle,
     answers: Arc<AnswerQueue>,
 ) -> Result<(), NodeError> {
     config.check()?;
-    let server = bind(config)?;
+    let server = bind(config, tls)?;
+    show_expiry(tls, &handle);
     let clients = Arc::new(Clients::new(&tokens.borrow_and_update(), handle.metrics()));
     let access = AccessControl::new(config, clients.clone(), handle.metrics());
     let api = Arc::new(Api::new(handle, key, answers, clients.budgets.clone()));
@@ -97,7 +100,24 @@ pub(crate) fn start(
     Ok(())
 }
 
-fn bind(config: &ApiConfig) -> Result<Server, BindError> {
+fn show_expiry(tls: Option<&TlsCertificate>, handle: &Handle) {
+    let gauge = Gauge::<i64>::default();
+    handle.metrics().register(
+        "certificate_expiry_timestamp_seconds",
+        "When the API's certificate expires; 0 without TLS",
+        gauge.clone(),
+    );
+    if let Some(mut expires_s) = tls.map(TlsCertificate::expires_s) {
+        expires_s.mark_changed();
+        tokio::spawn(async move {
+            while expires_s.changed().await.is_ok() {
+                gauge.set(*expires_s.borrow_and_update() as i64);
+            }
+        });
+    }
+}
+
+fn bind(config: &ApiConfig, tls: Option<&TlsCertificate>) -> Result<Server, ListenError> {
     let limits = Limits {
         connections: open_files::max_api_connections(),
         connections_each: Some(128),
@@ -106,9 +126,5 @@ fn bind(config: &ApiConfig) -> Result<Server, BindError> {
         first_bytes: 512,
         next_request: Duration::from_secs(10),
     };
-    let tls = Option::zip(
-        config.certificate_file.as_deref(),
-        config.certificate_key_file.as_deref(),
-    );
     Server::bind(config.listen, tls, limits)
 }

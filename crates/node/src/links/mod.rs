@@ -162,7 +162,7 @@ fn bind(
     };
     match listener::bind(&address) {
         Err(error) if config.links.listen.is_some() || error.kind() == io::ErrorKind::AddrInUse => {
-            Err(NodeError::Listen { address, error })
+            Err(trellis_net::ListenError { address, error }.into())
         }
         bound => Ok(bound.ok()),
     }

@@ -51,3 +51,17 @@ fn a_folder_that_is_mounted_late_is_used_from_then_on() {
     std::fs::create_dir(&folder).unwrap();
     archive.put("marks/a", vec![1]).unwrap();
 }
+
+#[test]
+fn a_prefix_is_used_as_it_is_written_unless_an_archive_is_under_its_encoded_form() {
+    for stored_under in ["zürich/~a", "z%C3%BCrich/%7Ea"] {
+        let bucket: Arc<dyn ObjectStore> = Arc::new(object_store::memory::InMemory::new());
+        let archive = Objects::new("s3://history/zürich/~a/", Some(bucket.clone())).unwrap();
+        let key = Key::parse(format!("{stored_under}/genesis")).unwrap();
+        let copy = async move { bucket.put(&key, vec![1].into()).await };
+        archive.wait_for(copy).unwrap();
+        assert_eq!(archive.get("genesis").unwrap(), Some(vec![1]));
+        archive.put("ledgers/a", vec![2]).unwrap();
+        assert_eq!(archive.list("ledgers").unwrap(), ["ledgers/a"]);
+    }
+}

@@ -1,0 +1,39 @@
+//! The certificates that a running gateway shows, each of which expires and can be reloaded.
+
+use std::sync::Arc;
+
+use trellis_net::TlsCertificate;
+
+use crate::clock::now_ms;
+use crate::error::{ApiError, ErrorCode};
+use crate::partners::Identity;
+
+#[derive(Clone)]
+pub struct Certificates {
+    /// Of both ports.
+    pub tls: Option<TlsCertificate>,
+    /// The firm's admin key's word to partners.
+    pub partner: Option<Arc<Identity>>,
+}
+
+impl Certificates {
+    /// By their names, in seconds of Unix time.
+    pub fn expiries(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        let tls = self.tls.iter().map(|it| ("tls", *it.expires_s().borrow()));
+        tls.chain(
+            self.partner
+                .iter()
+                .map(|it| ("partner", it.expires_ms() / 1_000)),
+        )
+    }
+
+    /// Whoever asks sees for itself whether the one for TLS has expired.
+    pub fn check_ready(&self) -> Result<(), ApiError> {
+        if self.partner.iter().any(|it| it.expires_ms() < now_ms()) {
+            return Err(ErrorCode::TryLater.because(
+                "the gateway's certificate has expired, so partners refuse it; run `trellis gateway certify`, and send the gateway SIGHUP",
+            ));
+        }
+        Ok(())
+    }
+}
