@@ -70,8 +70,8 @@ pub use self::payments::payee_in;
 pub use self::rebuilding::Lost;
 pub use self::refusals::{RefusalFilter, RefusalPage};
 pub use self::remittances::{
-    Asker, Described, Disclosure, Inquiries, Inquiry, Offered, Offers, Price, Recalled, Sought,
-    Tariff,
+    Asker, Described, Disclosure, Inquiries, Inquiry, Offered, Offers, Price, Recall, Recalled,
+    Sought, Tariff,
 };
 pub use self::reports::ByAsset;
 pub use self::review_queue::{LONGEST_PAUSE_MS, ReviewWork};

@@ -6,11 +6,15 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 
-use crate::books::Books;
+use crate::books::{Books, Recall, Recalled, Sought};
 use crate::database::Result;
-use crate::partners::{MOST_SOUGHT, Partners};
+use crate::partners::Partners;
 
 const PAUSE: Duration = Duration::from_secs(1);
+/// The usual details of this many fit in a reply.
+const SOUGHT_IN_A_MESSAGE: usize = 40;
+/// A restore loses thousands for each second that it goes back, and a round trip can take a quarter of a second.
+const MESSAGES_AT_ONCE: usize = 32;
 
 /// Each partner is asked by itself, so a slow one holds up neither posting nor the others.
 pub async fn keep_details(books: Arc<Books>, partners: Arc<Partners>) -> Infallible {
@@ -35,10 +39,31 @@ async fn repeat<F: Future<Output = Result<bool>>>(step: impl Fn() -> F) -> Infal
 }
 
 async fn recall(books: &Books, partners: &Partners, firm: &str) -> Result<bool> {
-    let due = books.due_recalls(firm, MOST_SOUGHT).await?;
-    if due.is_empty() {
+    let due = books.due_recalls(firm, MESSAGES_AT_ONCE * SOUGHT_IN_A_MESSAGE);
+    let mut due = due.await?.into_iter();
+    if due.len() == 0 {
         return Ok(false);
     }
+    let messages = (0..due.len().div_ceil(SOUGHT_IN_A_MESSAGE)).map(|_| {
+        ask(
+            partners,
+            firm,
+            due.by_ref().take(SOUGHT_IN_A_MESSAGE).collect(),
+        )
+    });
+    let answers = join_all(Vec::from_iter(messages)).await;
+    books
+        .end_recalls(&Vec::from_iter(answers.into_iter().flatten()))
+        .await?;
+    Ok(true)
+}
+
+/// It leaves out those for which the reply had no room.
+async fn ask(
+    partners: &Partners,
+    firm: &str,
+    due: Vec<(Recall, Sought)>,
+) -> Vec<(Recall, Option<Recalled>)> {
     let (lost, sought): (Vec<_>, _) = due.into_iter().unzip();
     let mut answers = partners.recall(firm, sought).await.unwrap_or_else(|error| {
         tracing::warn!(firm, %error, "cannot fetch the lost details of remittances");
@@ -47,8 +72,5 @@ async fn recall(books: &Books, partners: &Partners, firm: &str) -> Result<bool> 
     if answers.is_empty() {
         answers.resize_with(lost.len(), || None);
     }
-    books
-        .end_recalls(&Vec::from_iter(lost.into_iter().zip(answers)))
-        .await?;
-    Ok(true)
+    lost.into_iter().zip(answers).collect()
 }

@@ -13,7 +13,7 @@ pub use self::described::Described;
 pub use self::inquiries::{Asker, Disclosure, Inquiries, Inquiry};
 pub use self::offers::{Offered, Offers};
 pub use self::rates::{Price, Tariff};
-pub use self::recalls::{Recalled, Sought, being_recalled};
+pub use self::recalls::{Lost as Recall, Recalled, Sought, being_recalled};
 use crate::database::{Result, Session};
 
 /// Part of the transaction that posts.

@@ -1,7 +1,7 @@
 //! Details of remittances that a restore has lost, and that the other firm still has. The record has their hash, so that
 //! firm can give back only what was there.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -113,7 +113,7 @@ pub(super) async fn note_lost(
                 is_credit: (it.amount > 0).into(),
                 noted_ms: now_ms(),
                 attempts: 0,
-                due_ms: now_ms() + FIRST_PAUSE_MS,
+                due_ms: now_ms() + if it.amount > 0 { 0 } else { FIRST_PAUSE_MS },
             }),
             _ => None,
         });
@@ -163,10 +163,10 @@ impl Books {
         being_recalled(&mut self.database.read().await?, transfers).await
     }
 
-    /// Up to `most` of those that it is time to ask `firm` for.
+    /// Up to `most` of those that it is time to ask `firm` for. The newest go first, since replies and webhooks wait for those.
     pub async fn due_recalls(&self, firm: &str, most: usize) -> Result<Vec<(Lost, Sought)>> {
         let lost = loop {
-            let sql = "SELECT * FROM recalls WHERE firm = $1 AND due_ms <= $2 ORDER BY due_ms, ledger LIMIT $3";
+            let sql = "SELECT * FROM recalls WHERE firm = $1 AND due_ms <= $2 ORDER BY due_ms DESC, ledger DESC LIMIT $3";
             let params = vec![firm.into(), now_ms().into(), (most as u64).into()];
             let mut due: Vec<Lost> = self
                 .database
@@ -219,9 +219,10 @@ impl Books {
         let mut session = self.database.transaction().await?;
         let asked = answers.iter().map(|(lost, _)| lost.details).collect();
         let (mut rows, mut payees, mut put_off) = (Vec::new(), Vec::new(), Vec::new());
+        let answers = HashMap::<_, _>::from_iter(answers.iter().map(|it| (it.0.details, &it.1)));
         for mut lost in session.take::<Lost>(RECALL, asked).await? {
-            let answer = answers.iter().find(|(it, _)| it.details == lost.details);
-            if let Some((row, payee)) = answer.and_then(|(_, it)| lost.restore(it.as_ref()?)) {
+            let answer = answers.get(&lost.details);
+            if let Some((row, payee)) = answer.and_then(|it| lost.restore(it.as_ref()?)) {
                 payees.push((row.id, payee));
                 rows.push(row);
             } else {
