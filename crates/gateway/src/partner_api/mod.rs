@@ -147,7 +147,11 @@ impl PartnerServer {
         };
         let answers = async { Ok(join_all(questions.into_iter().map(answer)).await) };
         // An error for the whole message sends the partner to this gateway's twin.
-        Ok(tokio::try_join!(books.check_ready(), answers)?.1)
+        let ready = async {
+            books.check_recent(&books.working.head())?;
+            books.look(|_| ()).await
+        };
+        Ok(tokio::try_join!(ready, answers)?.1)
     }
 
     async fn answer(&self, firm: &str, question: Question, is_alone: bool) -> Reply<Value> {

@@ -5,7 +5,10 @@
 //! many may stay unpaid. Payouts have an allowance of their own, since a payroll can have thousands of stale numbers.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::json;
 use trellis_books::rows::{Counterparty, Entry, EntryKind};
@@ -20,6 +23,8 @@ use crate::error::Reply;
 
 /// An offer that is older has been paid, or never will be.
 const OFFER_MS: u64 = 15_000;
+/// A count reads every offer in flight, which is too dear for each batch.
+const RECOUNT_AFTER: Duration = Duration::from_millis(100);
 /// As many as can be open, and as many again that are paid and not yet saved.
 const MOST_OFFERED: i64 = 2 * OPEN_PER_PARTNER as i64;
 
@@ -53,7 +58,7 @@ pub struct Asker {
 pub struct Inquiries(Batcher<(Inquiry, Asker), Disclosure>);
 
 /// A partner's payees of the last day that it has not paid, either in payouts or outside them.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Unpaid {
     all: i64,
     /// Those of them that it has just offered to pay.
@@ -92,6 +97,32 @@ impl Unpaid {
     }
 }
 
+/// The last count in the database, and all that this gateway has admitted since. It lacks what was paid meanwhile, so it
+/// turns nobody away.
+#[derive(Clone)]
+struct Counted {
+    at: Instant,
+    /// Outside payouts, and in them.
+    unpaid: [Unpaid; 2],
+}
+
+impl Counted {
+    fn admit(&mut self, it: &Inquiry, asker: &Asker) -> Disclosure {
+        self.unpaid[usize::from(asker.is_payout)].admit(asker, it.customer.is_some())
+    }
+
+    fn admits_all(&self, asked: &[(Inquiry, Asker)]) -> bool {
+        let mut trial = self.clone();
+        (asked.iter()).all(|(it, asker)| asker.is_offer && trial.admit(it, asker).is_admitted())
+    }
+}
+
+impl Disclosure {
+    fn is_admitted(self) -> bool {
+        matches!(self, Disclosure::Now | Disclosure::OncePaid)
+    }
+}
+
 impl Inquiries {
     pub fn new(books: &Books, firm: &str, limits: &PartnerLimits) -> Inquiries {
         let (database, firm) = (books.database.clone(), firm.to_owned());
@@ -99,8 +130,9 @@ impl Inquiries {
             limits.unpaid_payees_per_day,
             limits.unpaid_payout_payees_per_day,
         ];
+        let counted = Arc::<Mutex<_>>::default();
         Inquiries(Batcher::new(move |asked| {
-            record(database.clone(), firm.clone(), most, asked)
+            record(database.clone(), firm.clone(), most, counted.clone(), asked)
         }))
     }
 
@@ -109,29 +141,38 @@ impl Inquiries {
     }
 }
 
-/// Twins that answer at the same moment can each give away the last places.
+/// Twins that answer within [`RECOUNT_AFTER`] of each other can each give away the last places.
 async fn record(
     database: Database,
     firm: String,
     most: [u32; 2],
+    counted: Arc<Mutex<Option<Counted>>>,
     asked: Vec<(Inquiry, Asker)>,
 ) -> Result<Vec<Disclosure>> {
     let mut session = database.as_saved().read().await?;
     let mut known = known(&mut session, &firm, &asked).await?;
     let mut new = Vec::new();
     if asked.iter().any(|(it, _)| !known.contains_key(it)) {
-        let mut unpaid = count_unpaid(&mut session, &firm, most).await?;
+        let recent = counted.lock().take();
+        let recent = recent.filter(|it| it.at.elapsed() < RECOUNT_AFTER && it.admits_all(&asked));
+        let mut count = match recent {
+            Some(recent) => recent,
+            None => Counted {
+                at: Instant::now(),
+                unpaid: count_unpaid(&mut session, &firm, most).await?,
+            },
+        };
         for (it, asker) in &asked {
             known.entry(it.clone()).or_insert_with(|| {
-                let disclosure =
-                    unpaid[usize::from(asker.is_payout)].admit(asker, it.customer.is_some());
+                let disclosure = count.admit(it, asker);
                 new.push((it, asker, disclosure));
                 disclosure
             });
         }
+        *counted.lock() = Some(count);
     }
     drop(session);
-    new.retain(|(.., disclosure)| matches!(disclosure, Disclosure::Now | Disclosure::OncePaid));
+    new.retain(|(.., disclosure)| disclosure.is_admitted());
     if !new.is_empty() {
         // Twins that write the same rows in two orders would wait for each other.
         new.sort_by_key(|(it, ..)| *it);
