@@ -5,6 +5,7 @@
 //! until the posted books have its answer.
 
 mod changes;
+mod clearing;
 mod deals;
 mod draft;
 mod flight;

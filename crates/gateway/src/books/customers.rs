@@ -100,13 +100,7 @@ impl Books {
         loop {
             let (ledger, row) = self.customer_row(name.clone()).await?;
             let hash = row.as_ref().and_then(|it| it.profile.details);
-            let contact = match hash {
-                Some(hash) => self
-                    .details(hash)
-                    .await?
-                    .and_then(|it| serde_json::from_str(&it).ok()),
-                None => Some(Contact::default()),
-            };
+            let contact = self.contact(hash).await?;
             // A posting may have replaced the details between the two reads.
             if contact.is_some() || std::mem::replace(&mut missed, hash) == hash {
                 return Ok(Known {
@@ -116,6 +110,15 @@ impl Books {
                 });
             }
         }
+    }
+
+    /// That of a profile with these `details`.
+    pub async fn contact(&self, details: Option<Hash>) -> Reply<Option<Contact>> {
+        let Some(hash) = details else {
+            return Ok(Some(Contact::default()));
+        };
+        let text = self.details(hash).await?;
+        Ok(text.and_then(|it| serde_json::from_str(&it).ok()))
     }
 
     /// With the books' last ledger.

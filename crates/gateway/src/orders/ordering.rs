@@ -13,6 +13,7 @@ use trellis_ledger::Hash;
 use trellis_ledger::accounts::Transfer;
 
 use super::{Orders, PATIENCE, unrecorded};
+use crate::books::show_customer;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::intake::Outcome;
 use crate::model::{Customer, HeldRequest, PaymentKind, Verdict, id_or_phone, is_phone, to_text};
@@ -117,6 +118,9 @@ impl Orders {
             named: phones,
             ..it.placement(payer.clone(), paid, to)
         };
+        if let Some(sender) = self.sender_if_clear(placement.clone()).await {
+            return Ok(Cleared::Go(placement.into(), sender));
+        }
         if let Some(answered) = self.pass(it, &mut placement, Request::Clear, None).await? {
             return Ok(Cleared::Answered(answered.into()));
         }
@@ -125,6 +129,20 @@ impl Orders {
             placement.into(),
             sender.ok_or_else(|| unrecorded(Decision::Overtaken))?,
         ))
+    }
+
+    /// Spares the usual order a turn of the writer.
+    async fn sender_if_clear(&self, placement: Placement) -> Option<Customer> {
+        self.books.check_recent(&self.books.working.head()).ok()?;
+        let network = self.books.network();
+        let found = self.books.look(move |rows| {
+            let is_clear = placement.is_clear(rows, network);
+            let row = rows.tables.customers.get(&placement.order.payer)?;
+            is_clear.then(|| row.profile.clone())
+        });
+        let profile = found.await.ok()??;
+        let contact = self.books.contact(profile.details).await.ok()??;
+        Some(show_customer(&profile, Some(contact)))
     }
 
     /// Returns once the books have an answer under the key. `transfers` gets each that is sent for it meanwhile.
