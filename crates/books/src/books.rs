@@ -66,6 +66,11 @@ macro_rules! tables {
                 0 $(+ self.$name.used_rows())+
             }
 
+            /// It rises whenever a row is read that has not been loaded.
+            pub fn misses(&self) -> u64 {
+                0 $(+ self.$name.misses)+
+            }
+
             pub fn changed_rows(&self) -> usize {
                 0 $(+ self.$name.changed_rows())+
             }

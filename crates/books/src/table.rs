@@ -24,6 +24,8 @@ pub struct Table<R: Row> {
     /// `None` deletes.
     changed: HashMap<R::Key, Option<R>>,
     wanted: HashSet<R::Key>,
+    /// How often a row was read that had not been loaded.
+    pub(crate) misses: u64,
 }
 
 pub struct RowChange<'a, R: Row> {
@@ -50,6 +52,7 @@ impl<R: Row> Table<R> {
             unused: HashMap::new(),
             changed: HashMap::new(),
             wanted: HashSet::new(),
+            misses: 0,
         }
     }
 
@@ -63,6 +66,7 @@ impl<R: Row> Table<R> {
                 let row = self.unused.remove(key);
                 if row.is_none() && !self.is_whole {
                     self.wanted.insert(key.clone());
+                    self.misses += 1;
                 }
                 place.insert_with_key(key.clone(), row?).as_ref()
             }
@@ -117,6 +121,19 @@ impl<R: Row> Table<R> {
             .extend(wanted.into_iter().map(|key| (key, None)));
         self.loaded
             .extend(found.into_iter().map(|row| (row.key(), Some(row))));
+    }
+
+    /// Takes those of the wanted rows that `find` has, and goes on wanting the rest. Returns whether there were any.
+    pub fn load_some(&mut self, mut find: impl FnMut(&R::Key) -> Option<R>) -> bool {
+        let before = self.wanted.len();
+        self.wanted.retain(|key| match find(key) {
+            None => true,
+            row => {
+                self.loaded.insert(key.clone(), row);
+                false
+            }
+        });
+        self.wanted.len() < before
     }
 
     /// What the last posting wrote or deleted, by rising keys.

@@ -54,8 +54,16 @@ impl Intake {
             starved_at: Arc::default(),
         };
         let (fetched, for_writer) = mpsc::unbounded_channel();
-        tasks.spawn(fetching::run(books.clone(), queue, fetched));
-        let writing = Writing::new(books, submitter, metrics, intake.starved_at.clone());
+        tasks.spawn(fetching::ahead_of_deciding(books.clone(), queue, fetched));
+        let (initiated, transfers) = mpsc::unbounded_channel();
+        tasks.spawn(fetching::ahead_of_posting(books.clone(), transfers));
+        let writing = Writing::new(
+            books,
+            submitter,
+            metrics,
+            intake.starved_at.clone(),
+            initiated,
+        );
         tasks.spawn(writing.run(for_writer));
         intake
     }

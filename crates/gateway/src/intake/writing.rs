@@ -70,8 +70,8 @@ pub struct Writing {
     parked_at: Option<Link>,
     /// No request may be decided from before this ledger.
     least_ledger: u64,
-    /// Those that were initiated since rows were last fetched. Posting them will look them up.
-    new_transfers: Vec<Hash>,
+    /// Gets the transfers that each append initiates or authorizes.
+    new_transfers: mpsc::UnboundedSender<Vec<Hash>>,
     sent: HashMap<Hash, Sent>,
     /// To be answered at the end of this turn. An error counts only if the books have no answer.
     ended: Vec<(Job, std::result::Result<Decision, ApiError>)>,
@@ -85,6 +85,7 @@ impl Writing {
         submitter: Submitter,
         metrics: Arc<Metrics>,
         starved_at: Arc<Mutex<Option<Instant>>>,
+        new_transfers: mpsc::UnboundedSender<Vec<Hash>>,
     ) -> Writing {
         Writing {
             writer: Writer::new(books.network(), Vec::new(), books.lifetime_ms()),
@@ -93,7 +94,7 @@ impl Writing {
             metrics,
             queue: Queue::default(),
             least_ledger: 0,
-            new_transfers: Vec::new(),
+            new_transfers,
             parked_at: None,
             sent: HashMap::new(),
             ended: Vec::new(),
@@ -240,8 +241,7 @@ impl Writing {
     async fn decide(&mut self) -> Result<()> {
         let began = Instant::now();
         loop {
-            let (mut phones, transfers) =
-                (Phones::default(), std::mem::take(&mut self.new_transfers));
+            let mut phones = Phones::default();
             let requests = Vec::from_iter(
                 self.queue
                     .due
@@ -252,9 +252,6 @@ impl Writing {
             let later = self.queue.due.len() - requests.len();
             let mut unforeseen = Some(requests);
             let foresee = |rows: &mut Rows| {
-                transfers
-                    .iter()
-                    .for_each(|id| _ = rows.tables.transfers.get(id));
                 for request in unforeseen.take().unwrap_or_default() {
                     request.foresee_phones(&mut rows.tables);
                 }
@@ -363,7 +360,7 @@ impl Writing {
                 .count() as u64,
         );
         self.submitter.send(flight.payment.clone(), 0);
-        self.new_transfers.extend(flight.transfers());
+        let _ = self.new_transfers.send(flight.transfers().collect());
         let mut transfers = self.transfers_in(&flight);
         for (request, asker) in &jobs {
             let transfer = match request {

@@ -66,6 +66,7 @@ impl Fetched {
             let phones = Vec::from_iter(self.tables.phones.rows().map(in_doubt));
             self.tables.phones.load(phones);
         }
+        state.holders.learn(self.tables.phones.rows());
         state.rows.tables.absorb(*self.tables);
         true
     }

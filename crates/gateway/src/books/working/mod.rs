@@ -4,6 +4,7 @@
 //! here, and [saved](super::saving) behind. All of it may be lost at any time, and those ledgers are then posted again.
 
 mod fetched;
+mod holders;
 mod phones;
 mod state;
 mod trail;
@@ -124,6 +125,19 @@ impl WorkingSet {
         }
     }
 
+    /// Runs `rules` on what memory has, unless that is from before the ledger `at_least`. It fetches nothing.
+    pub async fn glance(&self, at_least: u64, mut rules: impl FnMut(&mut Rows)) {
+        let rules = |rows: &mut Rows| {
+            if rows.head.last.sequence >= at_least {
+                rules(rows);
+            }
+            Ok(())
+        };
+        let _ = self
+            .change(|state| Phones::default().attempt(state, rules))
+            .await;
+    }
+
     /// Runs `rules` again until they have all their rows, as one ledger from `at_least` on has left them.
     pub async fn read<T>(
         &self,
@@ -141,8 +155,7 @@ impl WorkingSet {
                 let fits = fetched
                     .take()
                     .is_none_or(|it| phones.lend(state, |state| it.give_to(state)));
-                phones.drop_if_outdated(state);
-                fits.then(|| phones.lend(state, |state| attempt(&mut state.rows, &mut rules)))
+                fits.then(|| phones.attempt(state, &mut rules))
             });
             let wanted = match run.await {
                 Some(Ok(found)) => return found,

@@ -1,9 +1,10 @@
 //! Phone numbers are in personal details, which change without a ledger, so the working set keeps none. Each reader has its
-//! own, which hold until a ledger gives some customer new details.
+//! own, fetched or [recalled](super::holders), which hold until a ledger gives some customer new details.
 
-use trellis_books::Table;
 use trellis_books::rows::Phone;
+use trellis_books::{Books as Rows, RowsNeeded, Table, Tables};
 
+use super::attempt;
 use super::state::State;
 use super::trail::Step;
 
@@ -24,7 +25,32 @@ impl Phones {
         outcome
     }
 
-    pub(super) fn drop_if_outdated(&mut self, state: &State) {
+    /// Gives what `rules` found with all that memory has, or else the rows that they lacked.
+    pub(super) fn attempt<T>(
+        &mut self,
+        state: &mut State,
+        mut rules: impl FnMut(&mut Rows) -> Result<T, RowsNeeded>,
+    ) -> Result<T, Box<Tables>> {
+        self.drop_if_outdated(state);
+        let mut has_recalled = false;
+        let found = self.lend(state, |State { rows, holders, .. }| {
+            attempt(rows, |rows| {
+                loop {
+                    let found = rules(rows);
+                    if !holders.recall(&mut rows.tables) {
+                        return found;
+                    }
+                    has_recalled = true;
+                }
+            })
+        });
+        if has_recalled {
+            self.note_fetch(state.lag.posted);
+        }
+        found
+    }
+
+    fn drop_if_outdated(&mut self, state: &State) {
         if self.since.is_some_and(|it| it < state.new_details) {
             *self = Phones {
                 was_outdated: true,

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use trellis_books::rows::Head;
 use trellis_books::{Books as Rows, Posted, Tables};
 
+use super::holders::Holders;
 use super::trail::{Step, Trail};
 use crate::books::memory::Trust;
 
@@ -46,6 +47,7 @@ pub struct State {
     pub new_details: Step,
     /// The last step that gave a customer details which the database lacks.
     pub lost_details: Step,
+    pub holders: Holders,
     trail: Trail,
     unsaved: VecDeque<Unsaved>,
     /// Rows that are to go next last changed by then.
@@ -66,6 +68,7 @@ impl State {
             },
             new_details: step,
             lost_details: 0,
+            holders: Holders::default(),
             unsaved: VecDeque::new(),
             aged: step,
         }
