@@ -36,6 +36,8 @@ pub enum BookReceiptError {
     Unreadable(#[from] Unreadable),
     #[error("the record is not in this append; the receipt was altered")]
     NotInAppend,
+    #[error("this payment came after its request or hold had expired, and moved no money")]
+    TooLate,
     #[error(transparent)]
     NotInLedger(#[from] ProofError),
 }
@@ -82,6 +84,12 @@ impl BookReceipt {
             return Err(BookReceiptError::NotInAppend);
         }
         let record = borsh::from_slice(&record.bytes).map_err(|_| Unreadable::Encoding)?;
-        Ok(Some((account, record)))
+        let closed_ms = self.proof.receipt.header.close_time_ms;
+        match record {
+            Record::Deal(deal) if deal.deadline_ms.is_some_and(|it| it < closed_ms) => {
+                Err(BookReceiptError::TooLate)
+            }
+            record => Ok(Some((account, record))),
+        }
     }
 }

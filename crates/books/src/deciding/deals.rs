@@ -75,6 +75,7 @@ pub fn admit(draft: &mut Draft, placement: &Placement) -> Result<(Deal, Clearanc
     let deal = Deal {
         route: Route::WithinFirm,
         decided_ms: draft.now_ms(),
+        deadline_ms: None,
         order: Some(order),
         trade: placement.trade.clone(),
         credit: placement.credit.clone(),
@@ -104,7 +105,7 @@ fn place(draft: &mut Draft, placement: &Placement) -> Decided {
         has_expired && placement.order.quote.is_none(),
         Decision::Overtaken,
     )?;
-    let deadline_ms = deadline_ms(draft, &deal);
+    let deadline_ms = set_deadline(draft, &mut deal);
     let step = placement
         .terms
         .as_ref()
@@ -138,11 +139,12 @@ fn place(draft: &mut Draft, placement: &Placement) -> Decided {
 }
 
 /// A transfer that pays a request must not outlast it.
-fn deadline_ms(draft: &mut Draft, deal: &Deal) -> u64 {
+fn set_deadline(draft: &mut Draft, deal: &mut Deal) -> u64 {
     let row = deal
         .intent()
         .and_then(|id| draft.books.tables.intents.get(&id));
-    row.map_or(u64::MAX, Intended::expires_ms)
+    deal.deadline_ms = row.map(Intended::expires_ms);
+    deal.deadline_ms.unwrap_or(u64::MAX)
 }
 
 fn initiation(draft: &Draft, terms: &Terms, deadline_ms: u64) -> Result<Step, Decision> {
@@ -183,9 +185,10 @@ pub fn authorize(
     if draft.books.tables.transfers.get(&id).is_some() {
         return Err(Decision::Done);
     }
-    let deal = Deal {
+    let mut deal = Deal {
         route: Route::Authorization { transfer: id },
         decided_ms: draft.now_ms(),
+        deadline_ms: None,
         order: None,
         trade: trade.clone(),
         credit: credit.clone(),
@@ -210,7 +213,7 @@ pub fn authorize(
         expiry_ms: terms
             .expiry_ms
             .min(draft.now_ms() + rested_ms + AUTHORIZATION_MS)
-            .min(deadline_ms(draft, &deal)),
+            .min(set_deadline(draft, &mut deal)),
     };
     draft.await_changes(&Subject::Transfer(id))?;
     if let Some(phone) = phone {

@@ -64,6 +64,7 @@ fn check_total(draft: &mut Draft, payout: &PayoutOrder) -> Decided {
     let deal = Deal {
         route: Route::WithinFirm,
         decided_ms: draft.now_ms(),
+        deadline_ms: None,
         order: Some(order),
         trade: None,
         credit: None,

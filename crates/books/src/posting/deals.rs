@@ -93,8 +93,9 @@ impl Posting<'_> {
         };
         // A day ahead of the ledger's would wipe out what has been counted toward today's limits.
         require(deal.decided_ms <= self.now_ms && self.is_new(deal, transfer))?;
+        self.check_intent(deal)?;
         // The ledger lapses a transfer that is too late for its intent, and this does the same within the firm.
-        if let Some(expires_ms) = self.deadline_of(deal)?
+        if let Some(expires_ms) = deal.deadline_ms
             && transfer.is_none()
             && expires_ms < self.now_ms
         {

@@ -35,14 +35,14 @@ impl Posting<'_> {
         Ok(())
     }
 
-    /// When the intent that the deal pays expires, if it pays one.
-    pub(super) fn deadline_of(&mut self, deal: &Deal) -> Result<Option<u64>, Contradiction> {
+    /// The deal must fit the intent that it pays, if it pays one.
+    pub(super) fn check_intent(&mut self, deal: &Deal) -> Result<(), Contradiction> {
         let Some(id) = deal.intent() else {
-            return Ok(None);
+            return require(deal.deadline_ms.is_none());
         };
         let row = self.tables.intents.get(&id).ok_or(Contradiction)?;
         require(row.state == IntentState::Open && row.is_met_by(deal))?;
-        Ok(Some(row.expires_ms()))
+        require(deal.deadline_ms == Some(row.expires_ms()))
     }
 
     pub(super) fn mark_intent(&mut self, deal: &Deal, state: IntentState) {

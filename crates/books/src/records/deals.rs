@@ -19,6 +19,9 @@ pub struct Deal {
     pub route: Route,
     /// The close time of the last ledger that its author had posted. The order counts toward the limits of that day.
     pub decided_ms: u64,
+    /// When the payment request or the hold that it pays expires. In a ledger that closes later, it moves nothing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deadline_ms: Option<u64>,
     pub order: Option<Order>,
     pub trade: Option<Trade>,
     pub credit: Option<Credit>,

@@ -3,6 +3,7 @@ use trellis_books::records::*;
 use trellis_books::*;
 use trellis_ledger::{Hash, Payment, Receipt, Seal, encode};
 
+use crate::merchants::{holding, with_purpose};
 use crate::network::*;
 use crate::scene::*;
 
@@ -64,6 +65,26 @@ fn a_view_key_alone_rebuilds_the_books_and_anothers_opens_nothing() {
     assert!(supervisor.contents() == it.at(NORTH).contents());
     let made = RecordProof::make(&receipt(&it, &append), &EAST.keys(0).view, 0);
     assert_eq!(made, Err(Unreadable::Ciphertext.into()));
+}
+
+#[test]
+fn a_capture_that_came_too_late_has_no_receipt_even_with_the_view_key() {
+    for (delay_ms, is_paid) in [(0, true), (2 * GAP_MS, false)] {
+        let mut it = Scene::new();
+        let order = |key| payment(key, "ann", "bob", usd(60));
+        it.record(NORTH, holding(order("hold"), 2 * GAP_MS));
+        let capture = with_purpose(order("capture"), Purpose::Capture(id("hold")));
+        let append = it.at(NORTH).write(&[capture]);
+        it.pass_ms(delay_ms);
+        it.accept(std::slice::from_ref(&append));
+        assert_eq!(it.is(NORTH, "capture") == Is::Confirmed, is_paid);
+        let of_append = receipt(&it, &append);
+        let mut made = json!(of_append);
+        made["record"] = json!(RecordProof::make(&of_append, &NORTH.keys(0).view, 0).unwrap());
+        let given: BookReceipt = serde_json::from_value(made).unwrap();
+        let verified = given.verify(&mut trellis_ledger::Verifier::new(&it.net.genesis, MEMBER));
+        assert_eq!(verified.is_ok(), is_paid);
+    }
 }
 
 #[test]

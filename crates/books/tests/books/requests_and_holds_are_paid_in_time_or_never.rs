@@ -107,10 +107,12 @@ fn holds_get_around_no_limit_and_no_freeze() {
 fn a_forged_second_capture_or_ending_changes_nothing() {
     let mut it = Scene::new();
     it.record(NORTH, hold("hold", 40, HOUR_MS));
+    let deadline_ms = Some(it.net.now_ms() + HOUR_MS);
     it.record(NORTH, capture("first", "hold", 10));
     let deal = Deal {
         route: Route::WithinFirm,
         decided_ms: it.net.now_ms(),
+        deadline_ms,
         order: Some(placement(capture("second", "hold", 10)).order),
         trade: None,
         credit: None,

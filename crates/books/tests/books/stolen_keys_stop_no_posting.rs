@@ -11,6 +11,7 @@ fn deal(it: &Scene, route: Route, order: Order) -> Record {
     let deal = Deal {
         route,
         decided_ms: it.net.now_ms(),
+        deadline_ms: None,
         order: Some(order),
         trade: None,
         credit: None,

@@ -301,6 +301,7 @@ async fn every_table_is_as_in_memory_also_when_rebuilt(mut it: Stage) {
         Record::Deal(Box::new(Deal {
             route,
             decided_ms: 0,
+            deadline_ms: None,
             order: Some(order),
             trade: None,
             credit: None,
