@@ -13,7 +13,7 @@ import { Webhook } from "standardwebhooks";
 import { TRELLIS } from "../devnet.js";
 import { Process, eventually, trellis } from "./processes.js";
 
-export const SCOPES = ["read", "customers", "pay", "desk", "office", "review", "issuer", "metrics", "erase"];
+export const SCOPES = ["read", "customers", "pay", "desk", "office", "review", "issuer", "metrics", "erase", "treasury"];
 // A node closes a connection that has been idle for 10 s, and a request that is sent just then is lost.
 const agent = new Agent({ keepAlive: true, maxFreeSockets: 10_000, timeout: 5_000 });
 

@@ -3,7 +3,8 @@
 use trellis_ledger::AssetId;
 
 use crate::records::{
-    Answer, Claim, Grant, Key, Order, Policy, Received, Review, Rules, Setting, SettingName, Status,
+    Answer, Claim, Grant, Key, Order, Policy, Received, Review, Rules, Setting, SettingName,
+    Status, TreasuryOrder,
 };
 use crate::rows::{
     Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits, Head, InForce,
@@ -101,6 +102,7 @@ tables! {
     chunks: ChunkSeen,
     intents: Intended,
     refusals: Refused,
+    treasury_orders: TreasuryOrder,
 }
 
 impl Books {

@@ -120,6 +120,8 @@ pub struct Remittances {
     pub required_details: Vec<String>,
     /// Makes this gateway an exchange desk, which trades with that customer's money.
     pub desk_customer: Option<String>,
+    /// Makes this gateway an issuer's, which pays its partners' fundings from that customer, and takes their redemptions into it.
+    pub reserve_customer: Option<String>,
     /// The firms that this one deals with, and their gateways' URLs.
     #[serde(default)]
     pub partners: BTreeMap<String, Vec<String>>,
@@ -178,10 +180,12 @@ pub enum Scope {
     Metrics,
     /// Erase customers' personal details, also from the audit log.
     Erase,
+    /// Place and decide funding and redemption orders, and set thresholds on balances.
+    Treasury,
 }
 
 impl Scope {
-    pub const ALL: [Scope; 9] = [
+    pub const ALL: [Scope; 10] = [
         Scope::Read,
         Scope::Customers,
         Scope::Pay,
@@ -191,6 +195,7 @@ impl Scope {
         Scope::Issuer,
         Scope::Metrics,
         Scope::Erase,
+        Scope::Treasury,
     ];
 }
 

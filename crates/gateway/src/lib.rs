@@ -26,6 +26,7 @@
 //! | `webhooks` | Delivers events, and asks the screening service |
 //! | `reviewer` | Moves along the payments and credits that are held |
 //! | `expiry` | Records that payment requests and holds have expired |
+//! | `treasury` | Takes funding and redemption orders through their steps, at a firm and at an issuer |
 //! | `office` | Reconciles the books with the ledger |
 //! | `account` | Finds the account from the seeds, opens it, and writes its base |
 //! | `policy` | Records the tokens, rules and partners of `gateway.toml`, and says which are in force |
@@ -79,6 +80,7 @@ mod sweeper;
 #[cfg(test)]
 #[path = "../../books/tests/books/network.rs"]
 mod test_network;
+mod treasury;
 pub mod typed;
 mod upgrade;
 mod webhooks;

@@ -24,6 +24,7 @@ pub struct Metrics {
     pub expiries: Family<[(&'static str, &'static str); 1], Gauge>,
     pub database_up: Gauge,
     pub alarms: Gauge,
+    pub low_balances: Gauge,
     pub ledger: Gauge,
     pub ledger_age_seconds: Gauge,
     pub pending_payments: Gauge,
@@ -117,6 +118,12 @@ impl Metrics {
                 all,
                 "database_up",
                 "Whether the gauges below are fresh",
+                Gauge::default(),
+            ),
+            low_balances: add(
+                all,
+                "low_balances",
+                "Watched balances that are below their thresholds",
                 Gauge::default(),
             ),
             alarms: add(

@@ -7,6 +7,7 @@ mod fields;
 mod merchants;
 mod payout_rows;
 mod payouts;
+mod treasury;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -22,6 +23,7 @@ pub use self::compliance::*;
 pub use self::merchants::*;
 pub use self::payout_rows::*;
 pub use self::payouts::*;
+pub use self::treasury::*;
 use crate::error::{ApiError, ErrorCode};
 use crate::ivms101::{Ivms101, Person};
 pub use crate::typed::is_phone;

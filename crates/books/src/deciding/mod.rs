@@ -19,6 +19,7 @@ mod request;
 mod reserved;
 mod shares;
 mod tracking;
+mod treasury;
 mod uncredited;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -231,6 +232,7 @@ fn record(draft: &mut Draft, request: &Request) -> Decided {
             lifetime_ms,
         } => intents::hold(draft, placement, *lifetime_ms),
         Request::End(ending) => intents::end(draft, ending),
+        Request::Treasury { order, by } => treasury::step(draft, order, by),
         Request::Verdict(verdict) => changes::verdict(draft, verdict),
         Request::Change { change, since } => changes::change(draft, change, *since),
     }

@@ -5,7 +5,7 @@ use trellis_ledger::{Hash, PublicKey, SecretKey};
 
 use crate::records::{
     Cancellation, Chunk, Controls, Credit, Ending, Intent, Key, Order, PayoutOrder, Profile,
-    Reason, Referral, Refusal, Setting, Steering, Trade, Verdict,
+    Reason, Referral, Refusal, Setting, Steering, Trade, TreasuryOrder, Verdict,
 };
 use crate::values::{Id, Text};
 
@@ -52,6 +52,11 @@ pub enum Request {
         lifetime_ms: u64,
     },
     End(Ending),
+    /// An order's next version, and the token that asks for it, if any. `Done` also means that another has taken its place.
+    Treasury {
+        order: Box<TreasuryOrder>,
+        by: Option<Text>,
+    },
     /// `since` is the books' last ledger when the request came. It is never `Done`: answer it once its append is posted.
     Change {
         change: Change,

@@ -74,7 +74,7 @@ impl Posting<'_> {
         self.close_intent(row, IntentState::Paid(settlement));
     }
 
-    fn close_intent(&mut self, mut row: Intended, state: IntentState) {
+    pub(super) fn close_intent(&mut self, mut row: Intended, state: IntentState) {
         let Intent { payer, money, .. } = &row.intent;
         if let Some(payer) = payer {
             self.balance(payer, money.asset).on_hold -= i128::from(money.amount);

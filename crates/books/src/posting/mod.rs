@@ -11,6 +11,7 @@ mod deposits;
 mod intents;
 mod payouts;
 mod reviews;
+mod treasury;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -300,6 +301,7 @@ impl Posting<'_> {
             Record::Referral(referral) => self.refer(referral),
             Record::Intent(intent) => self.open_intent(intent),
             Record::Ending(ending) => self.end_intent(ending),
+            Record::Treasury(order) => self.put_treasury_order(order),
             Record::Verdict(verdict) => self.give_verdict(verdict),
             Record::Setting(setting) => {
                 self.put_setting(setting);
@@ -341,6 +343,7 @@ impl Posting<'_> {
         }
         (self.head.last, self.head.close_time_ms) = (ledger, self.now_ms);
         self.note_holdings();
+        self.note_low_balances();
         self.posted.entries.extend(self.entries);
         self.posted.alarms.extend(self.alarms);
         if !self.events.is_empty() {

@@ -11,6 +11,7 @@ mod outcomes;
 mod payouts;
 mod reviews;
 mod settings;
+mod treasury;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
@@ -28,6 +29,7 @@ pub use self::outcomes::{
 pub use self::payouts::{MAX_PAYOUT_ROWS, PauseCause, PayoutAction, PayoutOrder, RowKey, Steering};
 pub use self::reviews::{Referral, Review, ReviewState, Reviewed, Verdict};
 pub use self::settings::{Cursor, DeliveryMark, Grant, Policy, Rules, Setting, SettingName};
+pub use self::treasury::{Threshold, TreasuryKind, TreasuryOrder, TreasuryState};
 use crate::values::Text;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -53,4 +55,5 @@ pub enum Record {
     Ending(Ending),
     /// It changes nothing. That the ledger accepts it shows that its author was not behind.
     Ping,
+    Treasury(Box<TreasuryOrder>),
 }

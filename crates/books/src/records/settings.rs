@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use trellis_ledger::{AssetId, Hash};
 
+use super::treasury::Threshold;
 use crate::values::{Id, Money, Text, as_digits};
 
 /// Each replaces the last of its [`SettingName`].
@@ -27,6 +28,7 @@ pub enum Setting {
     AlarmsSeen(u64),
     /// What new idempotency keys must begin with. Only a base has it, from books that had lost keys in a restore.
     KeyPrefix(Text),
+    Thresholds(Vec<Threshold>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -36,6 +38,7 @@ pub enum SettingName {
     Delivered,
     AlarmsSeen,
     KeyPrefix,
+    Thresholds,
 }
 
 /// Who may do what, as `gateway.toml` had it. It is one record, so that an edit takes effect whole or not at all.
@@ -121,6 +124,7 @@ impl Setting {
             Setting::Delivered(_) => SettingName::Delivered,
             Setting::AlarmsSeen(_) => SettingName::AlarmsSeen,
             Setting::KeyPrefix(_) => SettingName::KeyPrefix,
+            Setting::Thresholds(_) => SettingName::Thresholds,
         }
     }
 

@@ -7,7 +7,7 @@ use trellis_ledger::{AssetId, Domain, Hash, PublicKey};
 use super::head::Link;
 use super::intents::Intended;
 use super::payouts::Payout;
-use crate::records::{Controls, Cursor, Review};
+use crate::records::{Controls, Cursor, Review, Threshold, TreasuryOrder};
 use crate::values::{Id, Text};
 
 const EVENT: Domain = Domain::new("trellis/books-event");
@@ -85,6 +85,12 @@ pub enum Event {
         asset: AssetId,
         frozen: bool,
         ledger_payment: Hash,
+    },
+    /// Its state has changed.
+    Treasury(Box<TreasuryOrder>),
+    LowBalance {
+        threshold: Threshold,
+        balance: i128,
     },
 }
 

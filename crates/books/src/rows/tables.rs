@@ -7,7 +7,7 @@ use trellis_ledger::{AssetId, Hash, PublicKey};
 
 use crate::records::{
     Answer, BaseName, Cancellation, Claim, Controls, Deal, Deposit, Profile, Progress, Received,
-    Refusal, Review, Setting, SettingName,
+    Refusal, Review, Setting, SettingName, TreasuryOrder,
 };
 use crate::table::Row;
 use crate::values::{Id, Text};
@@ -208,6 +208,7 @@ keyed! {
     Transfer: Hash = |it| it.id;
     Received: Id = |it| it.reference;
     Claimed: Claim = |it| it.claim;
+    TreasuryOrder: Id = |it| it.id;
     Review: Text = |it| it.id.clone();
     TokenSpending: (Text, AssetId) = |it| (it.token.clone(), it.asset);
     InForce: SettingName = |it| it.setting.name();

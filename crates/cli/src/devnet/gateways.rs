@@ -89,6 +89,7 @@ pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
                 required_details: vec!["originator".into()],
                 limits: Default::default(),
                 desk_customer: (place == DESK).then(|| CUSTOMERS[DESK].id.into()),
+                reserve_customer: (place == DESK).then(|| "reserve".into()),
                 partners: partners.clone(),
             }),
             ..Config::new(

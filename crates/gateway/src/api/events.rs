@@ -6,7 +6,7 @@ use utoipa::openapi::{Components, OpenApi, Paths};
 
 use crate::model::{
     ControlsEvent, Entry, FreezeEvent, Hold, Payment, Payout, Proposal, RemittanceProposal,
-    RequestToPay, Review, Screening,
+    RequestToPay, Review, Screening, Threshold, TreasuryOrder, TreasuryStatus,
 };
 
 const WEBHOOK: &str =
@@ -69,6 +69,8 @@ pub fn declare(document: &mut OpenApi) {
                 "review.refused",
             ],
         ),
+        (schema::<TreasuryOrder>(all), &TreasuryStatus::EVENTS),
+        (schema::<Threshold>(all), &["balance.low"]),
         (schema::<ControlsEvent>(all), &["controls.changed"]),
         (
             schema::<FreezeEvent>(all),

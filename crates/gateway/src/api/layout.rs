@@ -38,6 +38,7 @@ fn frame(
         ("payments", "Payments"),
         ("payouts", "Payouts"),
         ("merchants", "Merchants"),
+        ("treasury", "Treasury"),
         ("statements", "Statements"),
         ("webhooks", "Webhooks"),
         ("reviews", "Reviews"),

@@ -31,6 +31,8 @@ mod records;
 mod remittances;
 mod review_pages;
 mod state;
+mod treasury;
+mod treasury_pages;
 
 use std::convert::Infallible;
 use std::sync::{Arc, LazyLock};
@@ -78,6 +80,7 @@ fn documented() -> Routes {
         .merge(receipts::routes())
         .merge(merchants::routes())
         .merge(payouts::routes())
+        .merge(treasury::routes())
         .merge(compliance::routes())
         .merge(records::routes())
         .merge(office::routes())
@@ -105,6 +108,7 @@ impl Api {
             .merge(record_pages::routes())
             .merge(payout_pages::routes())
             .merge(merchant_pages::routes())
+            .merge(treasury_pages::routes())
             .fallback(async || {
                 ErrorCode::NotFound.because("there is no such route; /openapi.json lists them")
             })

@@ -91,6 +91,13 @@ pub async fn get_metrics(api: Shared, caller: Caller) -> Result<impl IntoRespons
         metrics.pending_payments.set(status.pending_payments as i64);
         metrics.pending_deposits.set(status.pending_deposits as i64);
         metrics.pending_webhooks.set(status.pending_webhooks as i64);
+        // Books that are behind would hold the reply up.
+        if status.in_sync
+            && let Ok(watched) = api.books.show_thresholds().await
+        {
+            let low = watched.iter().filter(|it| it.low);
+            metrics.low_balances.set(low.count() as i64);
+        }
     }
     Ok((
         [(CONTENT_TYPE, "text/plain; version=0.0.4")],

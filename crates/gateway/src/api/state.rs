@@ -19,6 +19,7 @@ use crate::payouts::Payouts;
 use crate::policy::InForce;
 use crate::receipts::Receipts;
 use crate::remittances::Remittances;
+use crate::treasury::Treasury;
 
 pub struct Api {
     pub firm: String,
@@ -28,6 +29,7 @@ pub struct Api {
     pub orders: Arc<Orders>,
     pub remittances: Arc<Remittances>,
     pub payouts: Arc<Payouts>,
+    pub treasury: Arc<Treasury>,
     pub office: Office,
     pub receipts: Receipts,
     pub certificates: Certificates,

@@ -43,6 +43,7 @@ mod statement;
 pub mod tables;
 #[cfg(test)]
 mod tests;
+mod treasury;
 mod webhooks;
 mod working;
 
@@ -78,6 +79,7 @@ pub use self::review_queue::{LONGEST_PAUSE_MS, ReviewWork};
 pub use self::reviews::{BLOCKED, FOUND_AGAIN, UNSCREENED};
 pub use self::search::{PaymentFilter, PaymentPage};
 pub use self::statement::{Line, Period, Statement};
+pub use self::treasury::TreasuryFilter;
 pub use self::webhooks::{Body, Fate, Leased, ReplayRequest, Replayed, Run, WebhookPage};
 pub(crate) use self::working::Phones;
 use self::working::WorkingSet;

@@ -45,7 +45,7 @@ pub trait Stored: Row<Key: BorshSerialize> {
 /// Runs `$action` with each as `$table`. The pattern has no `..`, so a new table cannot be left out.
 macro_rules! on_each_table {
     ($tables:expr, $table:ident => $action:expr) => {
-        on_each_table!($tables, $table => $action, customers, addresses, balances, deposits, answers, transfers, received, claims, reviews, payouts, payout_parts, token_spending, settings, bases, chunks, intents, refusals)
+        on_each_table!($tables, $table => $action, customers, addresses, balances, deposits, answers, transfers, received, claims, reviews, payouts, payout_parts, token_spending, settings, bases, chunks, intents, refusals, treasury_orders)
     };
     ($tables:expr, $table:ident => $action:expr, $($name:ident),+) => {{
         let Tables { phones: _, $($name),+ } = $tables;

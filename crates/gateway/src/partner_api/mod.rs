@@ -37,6 +37,7 @@ use crate::partners::{
     MOST_SOUGHT, Message, PASS, PATH, Question, RECALLED_BYTES, Unreadable,
 };
 use crate::policy::InForce;
+use crate::treasury::Treasury;
 
 /// So that one slow answer does not make the partner give up on the others in its message.
 const ANSWER_TIME: Duration = REPLY_TIME.saturating_sub(Duration::from_secs(1));
@@ -49,6 +50,7 @@ pub struct PartnerServer {
     key: DecryptionKey,
     greeting: Greeting,
     authorizer: Authorizer,
+    treasury: Arc<Treasury>,
 }
 
 impl PartnerServer {
@@ -58,6 +60,7 @@ impl PartnerServer {
         settings: &Remittances,
         policy: InForce,
         authorizer: Authorizer,
+        treasury: Arc<Treasury>,
     ) -> PartnerServer {
         let allow = |firm: &String| (firm.clone(), Allowance::new(settings.limits.requests_per_s));
         let key = DecryptionKey::of(keys);
@@ -71,6 +74,7 @@ impl PartnerServer {
             },
             key,
             authorizer,
+            treasury,
         }
     }
 
@@ -159,6 +163,8 @@ impl PartnerServer {
         Ok(match question {
             Question::LookUp { payee } => json!(payees.look_up(firm, &payee).await?),
             Question::Scan(request) => json!(payees.scan(firm, Id(request)).await?),
+            Question::Reserve => json!(self.treasury.reserve()?),
+            Question::Treasury(notice) => json!(self.treasury.hear(firm, &notice).await?),
             Question::Quote(wanted) => json!(desk.quote(firm, wanted).await?),
             Question::Offer(offer) => json!(self.authorizer.consider(firm, &offer).await?),
             Question::Beneficiary(reference) => {

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde_json::value::to_raw_value;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
-use trellis_books::Id;
+use trellis_books::{Id, Text};
 use trellis_ledger::PublicKey;
 
 use super::identity::Identity;
@@ -16,11 +16,12 @@ use super::link::{Json, Link, as_ours, unavailable};
 use super::messages::{HOLDING_TIME, MOST_QUESTIONS, Question};
 use super::offer::{Acceptance, Beneficiary, Offer};
 use super::quote::{DeskQuote, PriceList, Wanted};
+use super::treasury::{TreasuryNotice, TreasuryReport};
 use crate::books::{Books, Recalled, Sought};
 use crate::error::{ApiError, ErrorCode};
 use crate::http::REPLY_TIME;
 use crate::ivms101::Person;
-use crate::model::{Payee, ScannedRequest};
+use crate::model::{Payee, ScannedRequest, check_id, to_text};
 
 /// Encrypted, in base64 and with its envelope, that much still fits in a request.
 const MESSAGE_BYTES: usize = 23 << 10;
@@ -133,6 +134,16 @@ impl Partners {
             firm: firm.into(),
             ..scanned
         })
+    }
+
+    pub async fn reserve(&self, issuer: &str) -> Reply<Text> {
+        let id: String = self.ask(issuer, &Question::Reserve).await?;
+        let checked = check_id(&id).and_then(|()| to_text("an id", &id));
+        checked.map_err(|_| unavailable(issuer, "it named no customer as its reserve"))
+    }
+
+    pub async fn tell_issuer(&self, issuer: &str, notice: TreasuryNotice) -> Reply<TreasuryReport> {
+        self.ask(issuer, &Question::Treasury(notice)).await
     }
 
     pub async fn quote(&self, desk: &str, wanted: Wanted) -> Reply<DeskQuote> {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::offer::{AccountTag, Offer};
 use super::privacy::EncryptionKey;
 use super::quote::Wanted;
+use super::treasury::TreasuryNotice;
 use crate::books::Sought;
 
 pub const PATH: &str = "/partner/v1";
@@ -53,6 +54,10 @@ pub enum Question {
     Beneficiary(#[serde(with = "hex")] [u8; 16]),
     /// Gets a `Recalled` or null for each, or for as many of the first as fit in a reply. It has a message to itself.
     Recall(Vec<Sought>),
+    /// Gets the id of the customer to whom an issuer's redemptions are paid.
+    Reserve,
+    /// Gets a `TreasuryReport`.
+    Treasury(TreasuryNotice),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -66,6 +71,8 @@ impl Question {
         match self {
             Question::LookUp { .. }
             | Question::Scan(_)
+            | Question::Reserve
+            | Question::Treasury(_)
             | Question::Beneficiary(_)
             | Question::Recall(_) => true,
             Question::Quote(_) => false,

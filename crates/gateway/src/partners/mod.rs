@@ -17,6 +17,7 @@ mod messages;
 mod offer;
 mod privacy;
 mod quote;
+mod treasury;
 
 pub use self::client::Partners;
 pub use self::identity::{Certificate, Context, Envelope, Identity};
@@ -28,3 +29,4 @@ pub use self::messages::{
 pub use self::offer::{Acceptance, AccountTag, Announcement, Beneficiary, Offer, Path};
 pub use self::privacy::{Conversation, DecryptionKey, Unreadable};
 pub use self::quote::{DeskQuote, PriceList, Wanted};
+pub use self::treasury::{TreasuryNotice, TreasuryReport};

@@ -79,6 +79,12 @@ impl Remittances {
         })
     }
 
+    /// For asking `firm`, which must be a partner.
+    pub async fn partners(&self, firm: &str) -> Reply<&Partners> {
+        self.policy.settled().await?;
+        Ok(&self.counterparts(firm)?.partners)
+    }
+
     /// For dealing with `firm`.
     fn counterparts(&self, firm: &str) -> Reply<&Counterparts> {
         let unknown = || {

@@ -5,6 +5,9 @@ const REVIEW: &str = "Asked to {allow?allow:refuse:decide} the review {%}|, with
 const REFUND: &str = "Asked to refund| {amount} of| the payment {%}|, with the reason {reason}";
 const CANCEL: &str = "Asked to cancel the payment request {%}";
 const VOID: &str = "Asked to void the hold {%}";
+const TREASURY: &str =
+    "Asked for a treasury order|: a {kind}| of {amount} {asset}| for {customer}| at {issuer}";
+const WITHDRAW: &str = "Asked to cancel the treasury order {%}";
 const REPLAY: &str = "Asked to replay webhooks";
 
 /// An action, in which `%` stands for any text, and its phrase. There, `{%}` is that text, `{name}` is a field of the entry,
@@ -43,6 +46,15 @@ const PHRASES: &[(&str, &str)] = &[
     ("POST /v1/payouts/%/cancel", "Asked to cancel the payout {%}"),
     ("POST /v1/payouts/%/retry", "Asked to retry the payout {%}"),
     ("POST /office/payouts/%", "Asked to change the payout {%}|: {action}"),
+    ("POST /v1/treasury/orders", TREASURY),
+    ("POST /office/treasury/orders", TREASURY),
+    ("POST /v1/treasury/orders/%/cancel", WITHDRAW),
+    ("POST /office/treasury/orders/%/cancel", WITHDRAW),
+    ("POST /v1/treasury/orders/%/complete", "Asked to complete the treasury order {%}|, with the note {note}"),
+    ("POST /v1/treasury/orders/%/reject", "Asked to reject the treasury order {%}|, with the note {note}"),
+    ("POST /office/treasury/orders/%", "Asked to decide the treasury order {%}|: {decision}|, with the note {note}"),
+    ("PUT /v1/treasury/thresholds/%/%", "Asked to set a threshold for {%}| to {below}"),
+    ("POST /office/treasury/thresholds", "Asked to set a threshold| for {customer}| to {below} {asset}"),
     ("ordered a payout", "Ordered a payout| of {amount} {asset}| from {from}"),
     ("looked up a payee", "Looked up the payee| {payee}"),
     ("looked up a payment request", "Looked up a payment request| of {customer}"),

@@ -168,6 +168,8 @@ impl Books {
             Event::Payout(payout) => vec![payout.order.total.asset],
             Event::Freeze { asset, .. } => vec![*asset],
             Event::Intent(row) => vec![row.intent.money.asset],
+            Event::Treasury(row) => vec![row.money.asset],
+            Event::LowBalance { threshold, .. } => vec![threshold.below.asset],
             _ => Vec::new(),
         });
         self.load_names(session, Vec::from_iter(assets)).await?;
@@ -187,6 +189,12 @@ impl Books {
                     let (kind, data) = self.intent_event(row);
                     bodies.extend([it.told_as(kind, data)])
                 }
+                Event::Treasury(row) => {
+                    let order = self.show_treasury_order(row);
+                    bodies.extend([it.told_as(order.status.event(), order)]);
+                }
+                Event::LowBalance { threshold, balance } => bodies
+                    .extend([it.told_as("balance.low", self.show_threshold(threshold, *balance))]),
                 Event::Review(review) => reviews.push((it, (**review).clone())),
                 Event::Controls(controls) => {
                     bodies.extend([it.told_as("controls.changed", self.change(controls))])

@@ -1,0 +1,230 @@
+//! The page on which a treasurer orders fundings and redemptions and watches balances, and an issuer's staff decide on orders.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::Uri;
+use axum::response::Response;
+use axum::routing::{get, post};
+use maud::{Markup, html};
+
+use super::extract::{Caller, IdempotencyKey, InPath, Page};
+use super::fields::{choice, field, new_key, read_amount};
+use super::forms::{Form, Posted};
+use super::layout::{customer_link, filled, grouped, number, older, show, table, time, words};
+use super::parameters::taking;
+use super::state::{Api, Shared};
+use crate::books::TreasuryFilter;
+use crate::config::Scope;
+use crate::error::{ErrorCode, Reply};
+use crate::model::{NewTreasuryOrder, TreasuryKind, TreasuryOrder, TreasuryStatus};
+
+const PATH: &str = "/office/treasury";
+const ROWS: usize = 50;
+
+pub fn routes() -> Router<Arc<Api>> {
+    Router::new()
+        .route(
+            PATH,
+            taking(&["status", "bank_reference", "cursor"], get(treasury)),
+        )
+        .route("/office/treasury/orders", taking(&[], post(place)))
+        .route("/office/treasury/orders/{id}", taking(&[], post(decide)))
+        .route(
+            "/office/treasury/orders/{id}/cancel",
+            taking(&[], post(cancel)),
+        )
+        .route("/office/treasury/thresholds", taking(&[], post(watch)))
+}
+
+async fn treasury(api: Shared, caller: Caller, uri: Uri) -> Reply<Response> {
+    caller.needs(Scope::Office)?;
+    let (filter, page) = (filled::<TreasuryFilter>(&uri)?, filled::<Page>(&uri)?);
+    let found = (api.books).search_treasury_orders(&filter, page.cursor.as_deref(), ROWS);
+    let (found, watched) = (found.await?, api.books.show_thresholds().await?);
+    let may_act = caller.needs(Scope::Treasury).is_ok();
+    let statuses = TreasuryStatus::EVENTS.map(|it| it.trim_start_matches("treasury_order."));
+    let body = html! {
+        form {
+            (field("Bank reference to find", "bank_reference", &filter.bank_reference))
+            (choice("Status", "status", &statuses, filter.status))
+            button { "Search" }
+        }
+        @if found.orders.is_empty() { p { "There are no such orders." } } @else {
+            (table("Orders", 5, &["Placed (UTC)", "Order", "Amount", "Bank reference", "Status"], html! {
+                @for order in &found.orders { tr {
+                    th scope="row" { (time(order.created_ms)) }
+                    td.text { (words(order.kind)) " of " (order.firm) " at " (order.issuer) ", with " (customer_link(&order.customer)) }
+                    td { (grouped(&order.amount)) " " (order.asset) }
+                    td.text { bdi { (order.bank_reference) } }
+                    td.text {
+                        (words(order.status))
+                        @if let Some(code) = order.problem { " (" (words(code)) ")" }
+                        @if let Some(note) = &order.issuer_note { ": " bdi { (note) } }
+                        @if may_act { (actions(&api, order)) }
+                    }
+                } }
+            }))
+        }
+        (older(&uri, found.next.as_deref()))
+        @if !watched.is_empty() {
+            (table("Watched balances", 3, &["Customer", "Asset", "State", "Balance", "Threshold"], html! {
+                @for it in &watched { tr {
+                    th scope="row" { (customer_link(&it.customer)) }
+                    td { (it.asset) }
+                    td { @if it.low { strong { "low" } } @else { "enough" } }
+                    (number(&it.balance)) (number(&it.below))
+                } }
+            }))
+        }
+        @if may_act { (order_form(|_| "")) (threshold_form(|_| "")) }
+    };
+    Ok(show(&api, "treasury", body, None).await)
+}
+
+fn actions(api: &Api, order: &TreasuryOrder) -> Markup {
+    match (order.status, order.kind) {
+        (TreasuryStatus::AwaitingIssuer, _) if order.issuer == api.firm => {
+            decision_form(&order.id, |_| "")
+        }
+        (TreasuryStatus::Placed, _) | (TreasuryStatus::AwaitingIssuer, TreasuryKind::Funding) => {
+            html! {
+                form method="post" action={ (PATH) "/orders/" (order.id) "/cancel" } { button { "Cancel" } }
+            }
+        }
+        _ => html! {},
+    }
+}
+
+/// Each has a label and a name, for which `typed` gives its value.
+fn inputs<'a>(all: &[(&str, &str)], typed: impl Fn(&str) -> &'a str) -> Markup {
+    html! { @for (label, name) in all { label { (label) input name=(name) size="16" value=(typed(name)) required; } } }
+}
+
+fn order_form<'a>(typed: impl Fn(&str) -> &'a str) -> Markup {
+    let fields = [
+        ("Issuer", "issuer"),
+        ("Customer", "customer"),
+        ("Amount", "amount"),
+        ("Asset", "asset"),
+        ("Bank reference", "bank_reference"),
+    ];
+    html! {
+        h2 { "New order" }
+        form method="post" action={ (PATH) "/orders" } {
+            input type="hidden" name="key" value=(new_key());
+            label { "Kind" select name="kind" {
+                @for kind in ["funding", "redemption"] { option selected[typed("kind") == kind] { (kind) } }
+            } }
+            (inputs(&fields, typed))
+            button { "Place the order" }
+        }
+    }
+}
+
+fn decision_form<'a>(id: &str, typed: impl Fn(&str) -> &'a str) -> Markup {
+    html! { form method="post" action={ (PATH) "/orders/" (id) } {
+        (inputs(&[("Transfer's id, or reason", "note")], &typed))
+        // With two buttons, the Enter key would press the first.
+        label { "Decision" select name="decision" required {
+            @for it in ["", "complete", "reject"] { option value=(it) selected[typed("decision") == it] { (it) } }
+        } }
+        button { "Decide" }
+    } }
+}
+
+fn threshold_form<'a>(typed: impl Fn(&str) -> &'a str) -> Markup {
+    html! {
+        h2 { "Watch a balance" }
+        form method="post" action={ (PATH) "/thresholds" } {
+            (inputs(&[("Customer to watch", "customer"), ("Asset to watch", "asset"), ("Threshold, or 0 for none", "below")], typed))
+            button { "Save" }
+        }
+    }
+}
+
+fn form<'a>(api: &'a Api, caller: &Caller, posted: &'a Posted) -> Reply<Form<'a>> {
+    caller.needs(Scope::Office)?;
+    caller.needs(Scope::Treasury)?;
+    Ok(Form {
+        api,
+        page: "treasury",
+        back: PATH.into(),
+        posted,
+    })
+}
+
+async fn place(api: Shared, caller: Caller, posted: Posted) -> Reply<Response> {
+    let form = form(&api, &caller, &posted)?;
+    let [key, kind, issuer, customer, amount, asset, bank_reference] = posted.read([
+        "key",
+        "kind",
+        "issuer",
+        "customer",
+        "amount",
+        "asset",
+        "bank_reference",
+    ])?;
+    IdempotencyKey::check(key)?;
+    let placed = async {
+        let request = NewTreasuryOrder {
+            kind: serde_json::from_value(kind.into())
+                .map_err(|error| ErrorCode::BadRequest.because(error))?,
+            issuer: issuer.trim().into(),
+            customer: customer.trim().into(),
+            amount: read_amount(amount)?,
+            asset: asset.trim().to_uppercase(),
+            bank_reference: bank_reference.trim().into(),
+        };
+        (api.treasury.place(&caller.name, key, &request).await).map(drop)
+    };
+    let outcome = placed.await;
+    Ok(form
+        .saved_or(outcome, order_form(|it| posted.get(it)))
+        .await)
+}
+
+async fn decide(
+    api: Shared,
+    caller: Caller,
+    InPath(id): InPath<String>,
+    posted: Posted,
+) -> Reply<Response> {
+    let form = form(&api, &caller, &posted)?;
+    let outcome = match posted.read(["decision", "note"])? {
+        [decision @ ("complete" | "reject"), note] => {
+            let decided =
+                (api.treasury).decide(&caller.name, &id, decision == "complete", note.trim());
+            decided.await.map(drop)
+        }
+        _ => Err(ErrorCode::BadRequest.because("choose complete or reject")),
+    };
+    Ok(form
+        .saved_or(outcome, decision_form(&id, |it| posted.get(it)))
+        .await)
+}
+
+async fn cancel(
+    api: Shared,
+    caller: Caller,
+    InPath(id): InPath<String>,
+    posted: Posted,
+) -> Reply<Response> {
+    let form = form(&api, &caller, &posted)?;
+    let outcome = api.treasury.cancel(&caller.name, &id).await;
+    Ok(form.saved(outcome.map(drop)).await)
+}
+
+async fn watch(api: Shared, caller: Caller, posted: Posted) -> Reply<Response> {
+    let form = form(&api, &caller, &posted)?;
+    let [customer, asset, below] = posted.read(["customer", "asset", "below"])?;
+    let set = async {
+        let (asset, below) = (asset.trim().to_uppercase(), read_amount(below)?);
+        let set = api.treasury.set_threshold(customer.trim(), &asset, &below);
+        set.await.map(drop)
+    };
+    let outcome = set.await;
+    Ok(form
+        .saved_or(outcome, threshold_form(|it| posted.get(it)))
+        .await)
+}

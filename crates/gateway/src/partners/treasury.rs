@@ -1,0 +1,23 @@
+//! What a firm tells an issuer of a funding or a redemption, again and again until it has ended, and what it hears back.
+
+use serde::{Deserialize, Serialize};
+
+use crate::model::{TreasuryKind, TreasuryStatus};
+use crate::money::Money;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TreasuryNotice {
+    pub kind: TreasuryKind,
+    /// The id of a funding's payment request, or the reference of a redemption's remittance.
+    #[serde(with = "hex")]
+    pub link: [u8; 16],
+    /// For a redemption, the issuer goes by what it has received.
+    pub money: Money,
+    pub bank_reference: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TreasuryReport {
+    pub status: TreasuryStatus,
+    pub note: Option<String>,
+}

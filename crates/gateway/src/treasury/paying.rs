@@ -1,0 +1,116 @@
+//! The payment that an order's version asks for: a firm's redemption, or an issuer's funding or refund.
+
+use std::time::Duration;
+
+use trellis_books::records::{Answer, Reason, Status, TreasuryKind, TreasuryOrder, TreasuryState};
+use trellis_books::{Id, Text};
+
+use super::Treasury;
+use crate::error::Reply;
+use crate::model::{Details, Payment, PaymentKind, QrPayment, RefundRequest, RemittanceRequest};
+use crate::orders::PATIENCE;
+
+impl Treasury {
+    /// Only the books' answer under its key moves the order on, whatever the attempt to pay has returned.
+    pub(super) async fn pay(
+        &self,
+        order: &TreasuryOrder,
+        by: &Text,
+        to: &Text,
+    ) -> Reply<Option<TreasuryOrder>> {
+        let key = self.key_of(order).await?;
+        if let Err(error) = self.send(order, by.as_str(), &key, to.to_string()).await
+            && !error.code.leaves_open()
+            && !error.unpaid
+        {
+            // As when its token was revoked. The key must be used up before the order can do without it.
+            let it = (self.orders).begin(
+                by.as_str(),
+                &key,
+                PaymentKind::Payment,
+                &(),
+                Duration::ZERO,
+            )?;
+            let reason = error.code.reason().unwrap_or(Reason::Declined);
+            self.orders.refuse(&it, reason.into()).await?;
+        }
+        let id = self.books.keys().id_of_key(&key);
+        let answer =
+            (self.books).look(move |rows| Some(rows.tables.answers.get(&id)?.answer.clone()));
+        let (if_paid, if_refused) = match (&order.key, order.kind) {
+            (Some(_), _) => (TreasuryState::AwaitingIssuer, TreasuryState::Failed),
+            (None, TreasuryKind::Funding) => {
+                (TreasuryState::Completed, TreasuryState::AwaitingIssuer)
+            }
+            (None, TreasuryKind::Redemption) => {
+                (TreasuryState::Rejected, TreasuryState::AwaitingIssuer)
+            }
+        };
+        Ok(match answer.await? {
+            Some(Answer::Refused(refusal)) => Some(TreasuryOrder {
+                problem: Some(refusal.reason),
+                remark: None,
+                ..order.then(if_refused)
+            }),
+            Some(Answer::Order(_, progress)) => match progress.status {
+                Status::Pending => None,
+                Status::Expired => Some(order.then(order.state.clone())),
+                Status::Confirmed { .. } => Some(TreasuryOrder {
+                    payment: Some(id),
+                    link: order.link.or(Some(Id::of(progress.ledger_payment))),
+                    ..order.then(if_paid)
+                }),
+            },
+            _ => None,
+        })
+    }
+
+    /// No back end can guess it, and so none can use it first.
+    async fn key_of(&self, order: &TreasuryOrder) -> Reply<String> {
+        let prefix = self.books.look(|rows| rows.tables.key_prefix().to_owned());
+        let step = trellis_ledger::encode(&(order.id, order.version));
+        let tag = Id::of(self.books.keys().tag("treasury payment", &step));
+        Ok(format!("{}treasury-{tag}", prefix.await?))
+    }
+
+    /// `to` is the issuer's reserve, the firm's payment request, or the remittance to return.
+    async fn send(&self, order: &TreasuryOrder, by: &str, key: &str, to: String) -> Reply<Payment> {
+        let shown = self.books.show_treasury_order(order);
+        let (from, amount, asset) = (shown.customer, shown.amount, shown.asset);
+        let details = Details::from([("bank_reference".into(), shown.bank_reference)]);
+        match (&order.key, order.kind) {
+            (Some(_), _) => {
+                let request = RemittanceRequest {
+                    from,
+                    firm: shown.issuer,
+                    to,
+                    amount,
+                    asset,
+                    details,
+                    ..RemittanceRequest::default()
+                };
+                self.remittances.remit(by, key, request, PATIENCE).await
+            }
+            (None, TreasuryKind::Funding) => {
+                let request = QrPayment {
+                    from,
+                    qr: to,
+                    amount,
+                    asset,
+                    quote: None,
+                    originator: None,
+                    details,
+                };
+                (self.remittances.pay_request(by, key, request, PATIENCE)).await
+            }
+            (None, TreasuryKind::Redemption) => {
+                let request = RefundRequest {
+                    amount: Some(amount),
+                    reason: shown.issuer_note,
+                    ..RefundRequest::default()
+                };
+                (self.remittances.refund(by, key, &to, &request, PATIENCE)).await
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! A firm's side of an order, until the issuer has it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_books::records::{Key, Reason, TreasuryKind, TreasuryOrder, TreasuryState};
+use trellis_books::{Decision, Id};
+
+use super::Treasury;
+use crate::clock::now_ms;
+use crate::error::{ErrorCode, Reply};
+use crate::firm_name;
+use crate::model::{self, NewTreasuryOrder, PaymentKind, check_id, short_text, to_text};
+use crate::orders::unrecorded;
+
+impl Treasury {
+    /// It is recorded before anything can refuse it, so a refusal is its status, and is the same for every copy of the request.
+    pub async fn place(
+        self: &Arc<Self>,
+        token: &str,
+        key: &str,
+        request: &NewTreasuryOrder,
+    ) -> Reply<model::TreasuryOrder> {
+        check_id(&request.customer)?;
+        firm_name::check(&request.issuer).map_err(|error| ErrorCode::BadRequest.because(error))?;
+        if request.issuer == self.books.firm() {
+            return Err(ErrorCode::BadRequest.because("the issuer must be another firm"));
+        }
+        let ordering =
+            (self.orders).begin(token, key, PaymentKind::Payment, request, Duration::ZERO)?;
+        let id = Id::of(self.books.keys().tag("treasury order", key.as_bytes()));
+        let key = Key { id, ..ordering.key };
+        let money =
+            (self.books).with_assets(|assets| assets.parse(&request.amount, &request.asset));
+        let order = TreasuryOrder {
+            id,
+            version: 0,
+            kind: request.kind.into(),
+            key: Some(key.clone()),
+            partner: to_text("the issuer", &request.issuer)?,
+            customer: to_text("the customer", &request.customer)?,
+            money: money.await?.into(),
+            bank_reference: short_text("bank_reference", &request.bank_reference)?,
+            created_ms: now_ms(),
+            state: TreasuryState::Placed,
+            link: None,
+            payment: None,
+            remark: None,
+            problem: None,
+        };
+        let recorded = self.record(order, Some(key.token)).await?;
+        if recorded.key.is_none_or(|it| it.request != key.request) {
+            return Err(unrecorded(Decision::KeyReused));
+        }
+        self.answer(id).await
+    }
+
+    pub async fn cancel(&self, token: &str, id: &str) -> Reply<model::TreasuryOrder> {
+        let (mut order, by) = (self.find(id).await?, to_text("a token's name", token)?);
+        if order.key.is_none() {
+            return Err(ErrorCode::BadRequest
+                .because("only the firm that placed an order can cancel it; reject it"));
+        }
+        while let (TreasuryState::Placed, _)
+        | (TreasuryState::AwaitingIssuer, TreasuryKind::Funding) = (&order.state, order.kind)
+        {
+            let cancelled = order.then(TreasuryState::Cancelled);
+            order = self.record(cancelled, Some(by.clone())).await?;
+        }
+        match order.state {
+            TreasuryState::Paying { .. }
+            | TreasuryState::AwaitingIssuer
+            | TreasuryState::Completed => {
+                Err(ErrorCode::AlreadyPaid.because("its payment has been made, or is under way"))
+            }
+            _ => Ok(self.books.show_treasury_order(&order)),
+        }
+    }
+
+    /// Nothing is paid to a partner, or asked of it, unless it says that it keeps a reserve.
+    pub(super) async fn begin(&self, order: &TreasuryOrder) -> Reply<TreasuryOrder> {
+        let begun = async {
+            let issuer = order.partner.as_str();
+            let to = self
+                .remittances
+                .partners(issuer)
+                .await?
+                .reserve(issuer)
+                .await?;
+            let (TreasuryKind::Redemption, Some(key)) = (order.kind, &order.key) else {
+                self.check_payee(order).await?;
+                return Ok(TreasuryOrder {
+                    link: Some(order.id),
+                    ..order.then(TreasuryState::AwaitingIssuer)
+                });
+            };
+            let by = key.token.clone();
+            Reply::Ok(order.then(TreasuryState::Paying { by, to }))
+        };
+        begun.await.or_else(|error| {
+            Ok(TreasuryOrder {
+                problem: Some(error.code.reason().ok_or(error)?),
+                ..order.then(TreasuryState::Failed)
+            })
+        })
+    }
+
+    /// The issuer's payment is checked again when it comes.
+    async fn check_payee(&self, order: &TreasuryOrder) -> Reply<()> {
+        let id = order.customer.clone();
+        let is_blocked =
+            (self.books).look(move |rows| Some(rows.tables.customers.get(&id)?.controls.blocked));
+        match is_blocked.await?.ok_or(Reason::UnknownCustomer)? {
+            true => Err(Reason::Blocked.into()),
+            false => Ok(()),
+        }
+    }
+}
