@@ -112,6 +112,10 @@ impl VoteJournal {
         &self.journal.evidence
     }
 
+    pub fn fork(&self) -> Option<&crate::Fork> {
+        self.journal.fork.as_ref()
+    }
+
     pub fn last_vote(&self) -> Option<&Envelope> {
         self.journal.last_vote()
     }

@@ -134,6 +134,7 @@ impl Replica {
 
     /// What the driver should still try to send once we have halted. Peers on the other side of a fork can prove it only by
     /// the seals on our side, and may have nobody else to ask. The newest ledger may lack some, so those before it go too.
+    /// Peers on our side get the proof that stopped us, since the other side says it only once.
     pub fn last_words(&self, halt: &Halt) -> Vec<Effect> {
         let Halt::Forked { sequence, .. } = *halt else {
             return Vec::new();
@@ -141,11 +142,15 @@ impl Replica {
         let view = &self.shared.view();
         let to = Vec::from_iter(view.peers.linked().iter().map(|node| view.key_of(node)));
         let sequences = (1..=sequence).rev().take(view.window() as usize + 1);
-        let words = sequences.filter_map(|sequence| {
+        let ours = sequences.filter_map(|sequence| {
             let header = view.chain.header(sequence).ok()??;
-            let seals = self.seals.on_our_ledger(view, sequence).ok()?;
+            Some((header, self.seals.on_our_ledger(view, sequence).ok()?))
+        });
+        let fork = self.consensus.journal().fork();
+        let theirs = fork.map(|it| (it.theirs.clone(), it.seals.clone()));
+        let words = theirs.into_iter().chain(ours).map(|(header, seals)| {
             let (to, message) = (to.clone(), Message::Seals { header, seals });
-            Some(Effect::Send { to, message })
+            Effect::Send { to, message }
         });
         words.collect()
     }

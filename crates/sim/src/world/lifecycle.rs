@@ -144,6 +144,8 @@ impl World {
     pub(super) fn halted(&mut self, at: usize, halt: Halt, if_crashed: RarePath) -> Verdict {
         self.log
             .record(self.now_ms, format_args!("node {at} stops: {halt}"));
+        let words = self.replica(at).map(|it| it.last_words(&halt));
+        self.last_words.extend(words.unwrap_or_default());
         if !matches!(halt, Halt::Storage(_)) {
             self.check_unannounced_ledgers(at)?;
         }

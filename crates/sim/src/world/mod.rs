@@ -70,6 +70,8 @@ struct Fairness {
 type HeldCheck = Box<dyn FnOnce(&mut World, &[Effect]) -> Verdict + Send>;
 
 pub struct World {
+    /// What nodes would still have sent when they stopped. None of it is delivered, since a driver need not succeed.
+    pub last_words: Vec<trellis_replica::Effect>,
     plan: Plan,
     rng: SeededRng,
     now_ms: u64,
@@ -146,6 +148,7 @@ impl World {
         let mut world = World {
             intertwined: NodeSet::EMPTY,
             past_maps: Vec::new(),
+            last_words: Vec::new(),
             now_ms: 0,
             events: EventQueue::default(),
             faults: BTreeMap::new(),

@@ -1,5 +1,6 @@
 //! A slot closes in bounded time if an honest quorum is connected by any path, and looking for paths costs a sound network nothing.
 
+use trellis_ledger::trust::{Member, NamedQuorumSet};
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::Message;
 use trellis_sim::liars::Lie;
@@ -172,4 +173,49 @@ fn a_node_starts_though_one_that_it_needs_is_two_links_away() {
 #[should_panic(expected = "it does not serve")] // Expected to fail: bug 163.
 fn a_node_starts_though_one_that_it_needs_is_three_links_away() {
     assert_serves_at_the_end_of_a_line(4);
+}
+
+/// Validators 4 and 6 need each other, and fall behind together. Then only neighbours in the `line` hear each other.
+fn assert_laggards_catch_up_along(line: [usize; 5]) {
+    let top = NamedQuorumSet::of_firms(3, (0..4).map(|firm| format!("f{firm}")));
+    let members = vec![Member::Firm("f4".into()), Member::Group(top.clone())];
+    let mut firms = vec![(1, top); 4];
+    firms.push((3, NamedQuorumSet { need: 2, members }));
+    play(
+        never_resting(Plan::calm(0, Graph::new("self-needing", firms))),
+        |world| {
+            let cut = |is_cut: &dyn Fn(usize, usize) -> bool| {
+                let pairs = (0..7).flat_map(|a| (0..7).map(move |b| (a, b)));
+                let pairs = pairs.filter(|&(a, b)| a != b && is_cut(a, b)).collect();
+                Fault::Cut {
+                    pairs,
+                    noticed: true,
+                }
+            };
+            world.begin(crash([2, 5], Aftermath::Synced));
+            let apart = world.begin(cut(&|a, b| a.max(b) >= 4));
+            world.run_for(10_000)?;
+            world.begin(cut(&|a, b| {
+                !line.windows(2).any(|it| it == [a, b] || it == [b, a])
+            }));
+            world.end(apart);
+            let goal = Some(world.height());
+            assert!(
+                world.run_until(120_000, |it| it.tip_of(4) >= goal)?,
+                "they stay behind"
+            );
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn laggards_that_need_each_other_catch_up_if_they_are_linked() {
+    assert_laggards_catch_up_along([6, 4, 3, 0, 1]);
+}
+
+#[test]
+#[should_panic(expected = "they stay behind")] // Expected to fail: bug 199.
+fn laggards_that_need_each_other_catch_up_though_four_links_apart() {
+    assert_laggards_catch_up_along([4, 3, 0, 1, 6]);
 }

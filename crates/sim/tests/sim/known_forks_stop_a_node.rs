@@ -1,5 +1,6 @@
 //! A fork takes more faults than the margin allows. A node that comes to hold proof of one must still serve no more.
 
+use trellis_replica::{Effect, Message};
 use trellis_sim::{Aftermath, Fault, Graph, Plan};
 
 use crate::stage::{Scene, WINDOW, never_resting, overlapping, play, spaced};
@@ -18,6 +19,7 @@ fn a_node_that_meets_a_quorum_on_another_chain_stops_and_stays_stopped() {
                 world.tip_of(4) >= Some(backed_up + 20)
             })?;
             let frozen = world.begin(Fault::Pause(4));
+            let old_chain_ms = world.replica(4).unwrap().state().tip().close_time_ms;
             backups.into_iter().for_each(|backup| world.end(backup));
             world.wait_for("the new chain", |world| {
                 (0..4).all(|machine| world.tip_of(machine) >= Some(backed_up + new_ledgers))
@@ -26,6 +28,14 @@ fn a_node_that_meets_a_quorum_on_another_chain_stops_and_stays_stopped() {
             world.end(frozen);
             let stopped = world.run_until(5_000, |world| world.replica(4).is_none())?;
             assert!(stopped, "{}both chains go on", world.account());
+            let is_the_proof = |it: &Effect| {
+                matches!(it, Effect::Send { message: Message::Seals { header, seals }, .. }
+                    if header.close_time_ms > old_chain_ms && seals.len() >= 3)
+            };
+            assert!(
+                world.last_words.iter().any(is_the_proof),
+                "it keeps the proof to itself"
+            );
             world.restart([4], Aftermath::Synced);
             assert!(!world.run_until(10_000, |world| world.replica(4).is_some())?);
             assert!(world.account().contains("the ledger has forked"));
