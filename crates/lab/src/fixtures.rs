@@ -15,6 +15,7 @@ pub fn smoke_with(phases: &str) -> String {
 pub fn setting(workload: &str) -> Setting {
     let options = Options {
         old_program: None,
+        node_program: None,
         gateway_program: None,
         network: "small.toml".into(),
         workload: "test.toml".into(),

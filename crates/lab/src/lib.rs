@@ -5,6 +5,7 @@ mod fixtures;
 
 mod aged;
 pub mod behind;
+pub mod capacity;
 pub mod catch_up;
 pub mod check;
 pub mod clock;

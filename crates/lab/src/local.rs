@@ -2,7 +2,7 @@
 //!
 //! It is the one-host case of what [`crate::hosts`] does on many.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -18,9 +18,9 @@ use crate::report::BadInput;
 use crate::run::{Ports, Site, Summary, Supervisor, interruptible, play};
 use crate::verdict;
 
-const START_WITHIN: Duration = Duration::from_secs(120);
+pub(crate) const START_WITHIN: Duration = Duration::from_secs(120);
 /// For the clients to connect, between when the nodes are ready and the first payment.
-const LEAD_MS: u64 = 500;
+pub(crate) const LEAD_MS: u64 = 500;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -46,37 +46,12 @@ pub fn run(
     }: Arguments,
     behind: Option<Behind>,
 ) -> anyhow::Result<ExitCode> {
-    if let Some(archive) = options.archive.as_ref().filter(|it| !it.contains("://")) {
-        // Nodes would wait for it, as for a disk that is not mounted, and the run would pass without it.
-        std::fs::read_dir(archive)
-            .with_context(|| format!("cannot use --archive {archive}"))
-            .context(BadInput)?;
-    }
-    let mut setting = Setting::new(Plan {
+    let plan = Plan {
         behind,
         ..Plan::new(options)?
-    })?;
-    let (nodes, firms) = (
-        setting.network.nodes.len(),
-        setting.network.file.firms.len(),
-    );
-    let ports = Ports::claim(setting.port_count(), base_port).context(BadInput)?;
-    setting.plan.base_port = ports.base;
-    setting.plan.hosts = vec![Host {
-        name: "127.0.0.1".into(),
-        nodes: (0..nodes).collect(),
-        firms: (0..firms).collect(),
-    }];
-    std::fs::create_dir_all(&out)
-        .with_context(|| format!("cannot make {}", out.display()))
-        .context(BadInput)?;
-    // A run that is cut short must not leave an earlier run's verdict standing.
-    _ = std::fs::remove_file(out.join("report.json"));
-    let logs = out.join("logs");
-    (0..nodes).for_each(|node| {
-        _ = std::fs::remove_file(logs.join(format!("{}.log", setting.network.name(node))))
-    });
-
+    };
+    let (setting, _ports) = on_this_machine(plan, base_port, &out)?;
+    let (nodes, logs) = (setting.network.nodes.len(), out.join("logs"));
     let mut summary = Summary {
         plan: setting.digest(),
         signature_floor_us: signature_floor_us(),
@@ -120,4 +95,45 @@ pub fn run(
     }
     verdict::print(&report);
     report.write(&out)
+}
+
+/// Gives the plan its one host and its ports, and clears `out` of an earlier run's report and logs.
+pub(crate) fn on_this_machine(
+    plan: Plan,
+    base_port: Option<u16>,
+    out: &Path,
+) -> anyhow::Result<(Setting, Ports)> {
+    if let Some(archive) = plan
+        .options
+        .archive
+        .as_ref()
+        .filter(|it| !it.contains("://"))
+    {
+        // Nodes would wait for it, as for a disk that is not mounted, and the run would pass without it.
+        std::fs::read_dir(archive)
+            .with_context(|| format!("cannot use --archive {archive}"))
+            .context(BadInput)?;
+    }
+    let mut setting = Setting::new(plan)?;
+    let (nodes, firms) = (
+        setting.network.nodes.len(),
+        setting.network.file.firms.len(),
+    );
+    let ports = Ports::claim(setting.port_count(), base_port).context(BadInput)?;
+    setting.plan.base_port = ports.base;
+    setting.plan.hosts = vec![Host {
+        name: "127.0.0.1".into(),
+        nodes: (0..nodes).collect(),
+        firms: (0..firms).collect(),
+    }];
+    std::fs::create_dir_all(out)
+        .with_context(|| format!("cannot make {}", out.display()))
+        .context(BadInput)?;
+    // A run that is cut short must not leave an earlier run's verdict standing.
+    _ = std::fs::remove_file(out.join("report.json"));
+    let logs = out.join("logs");
+    (0..nodes).for_each(|node| {
+        _ = std::fs::remove_file(logs.join(format!("{}.log", setting.network.name(node))))
+    });
+    Ok((setting, ports))
 }

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use trellis_lab::{behind, hosts, local, node, report};
+use trellis_lab::{behind, capacity, hosts, local, node, report};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -27,6 +27,8 @@ enum Command {
         #[command(flatten)]
         behind: behind::Behind,
     },
+    /// Send a workload's valid payments, all signed beforehand, to find the highest rate and what a payment costs
+    Capacity(capacity::Arguments),
     #[command(flatten)]
     Hosts(hosts::Command),
     /// One node of a run
@@ -39,6 +41,7 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
     match cli.command {
         Command::Run(arguments) => local::run(arguments, None),
         Command::CatchUp { run, behind } => local::run(run, Some(behind)),
+        Command::Capacity(arguments) => capacity::run(arguments),
         Command::Hosts(command) => hosts::run(command),
         Command::Node(arguments) => node::run(arguments),
         Command::Sim(args) => trellis_lab::sim::run(args),

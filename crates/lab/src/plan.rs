@@ -48,6 +48,10 @@ pub struct Options {
     /// An older trellis-lab, which nodes run until their `upgrade`
     #[arg(long, value_name = "FILE")]
     pub old_program: Option<PathBuf>,
+    /// Another trellis-lab for all nodes to run, to compare two builds under one load [default: this one]
+    #[arg(long, value_name = "FILE")]
+    #[serde(default)]
+    pub node_program: Option<PathBuf>,
     /// The trellis that gateways run [default: the one beside this program]
     #[arg(long, value_name = "FILE")]
     #[serde(default)]

@@ -21,7 +21,7 @@ use crate::record::{Ask, Errand, Word};
 use crate::workload::Flaw;
 
 pub const GIVE_UP_AFTER: Micros = 120 * SECOND;
-const FIRST_BACKOFF: Micros = SECOND / 4;
+pub const FIRST_BACKOFF: Micros = SECOND / 4;
 /// Copies and look-ups follow their payment within this time.
 const ECHO_WITHIN: Micros = 10 * SECOND;
 

@@ -25,7 +25,7 @@ use rand::{RngExt, SeedableRng};
 use trellis_client::Client;
 
 pub use arrivals::arrivals;
-pub use client::GIVE_UP_AFTER;
+pub use client::{FIRST_BACKOFF, GIVE_UP_AFTER};
 pub use entry::EntryShares;
 pub use line::Habits;
 pub use mix::{Count, Crowd, Mix, Weighted};

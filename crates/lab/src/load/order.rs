@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use trellis_ledger::{AssetId, Genesis, Hash, Output, Payment, PaymentBuilder};
+use trellis_ledger::{AssetId, Genesis, Hash, Output, Payment, PaymentBuilder, PublicKey};
 
 use crate::wallets::{Coin, Wallet, Wallets};
 use crate::workload::Flaw;
@@ -95,6 +95,19 @@ impl Mint {
         self.finish(order.sender, &self.draft(order.sender, order, now_unix_ms))
     }
 
+    /// Many at once cost a third as much, since their keys are worked out together.
+    pub fn sign_all(&self, orders: &[Order], now_unix_ms: u64) -> Vec<Signed> {
+        let wallets = (orders.iter()).flat_map(|it| it.payees.iter().copied().chain([it.sender]));
+        let keys = self.wallets.keys.public(wallets);
+        let mut rest = &keys[..];
+        let sign = |order: &Order| {
+            let own;
+            (own, rest) = rest.split_at(order.payees.len() + 1);
+            self.finish(order.sender, &self.draft_with(own, order, now_unix_ms))
+        };
+        orders.iter().map(sign).collect()
+    }
+
     /// Its reference keeps its id apart from that of the payment that it competes with.
     pub fn sign_rival(&self, order: &Order, now_unix_ms: u64) -> Signed {
         let reference = b"rival".into();
@@ -162,6 +175,11 @@ impl Mint {
             .wallets
             .keys
             .public(order.payees.iter().copied().chain([signer]));
+        self.draft_with(&keys, order, now_unix_ms)
+    }
+
+    /// `keys` are the payees', and then the signer's.
+    fn draft_with(&self, keys: &[PublicKey], order: &Order, now_unix_ms: u64) -> PaymentBuilder {
         let output = |((_, coin), owner): ((_, Coin), &_)| Output {
             owner: *owner,
             asset: coin.asset,
@@ -170,7 +188,7 @@ impl Mint {
         PaymentBuilder {
             expiry_ms: now_unix_ms + self.lifetime_ms,
             inputs: order.inputs.iter().map(|coin| coin.number).collect(),
-            outputs: order.outputs(0).zip(&keys).map(output).collect(),
+            outputs: order.outputs(0).zip(keys).map(output).collect(),
             signers: keys[order.payees.len()..].into(),
             ..PaymentBuilder::default()
         }

@@ -107,14 +107,11 @@ impl Meter {
     /// What a process used between its last reading and its death is lost, so read often.
     pub async fn read(&mut self, pid: u32, client: &Client, at_s: f64) {
         let (is_first, began) = (self.pid.is_none(), Instant::now());
-        if self.pid.replace(pid) != Some(pid) {
-            self.last.clear();
-        }
+        self.read_cpu(pid);
         self.usage.peak_anonymous_mb = self
             .usage
             .peak_anonymous_mb
             .max(anonymous_mb(pid).unwrap_or(0.0));
-        self.note(kernel_readings(pid), is_first);
 
         let Ok(text) = client.metrics().await else {
             return;
@@ -154,6 +151,15 @@ impl Meter {
                 .peak_sent_bytes_per_s
                 .max((sent - before) / (at_s - before_s));
         }
+    }
+
+    /// Asks only the kernel, and so does not wait for a busy node.
+    pub fn read_cpu(&mut self, pid: u32) {
+        let before = self.pid.replace(pid);
+        if before != Some(pid) {
+            self.last.clear();
+        }
+        self.note(kernel_readings(pid), before.is_none());
     }
 
     pub fn sample(&mut self, at_s: f64, disk_mb: f64) {

@@ -86,7 +86,8 @@ impl Site {
     pub fn launch(&self, setting: &Setting, node: usize, logs: &Path) -> anyhow::Result<Launch> {
         let name = setting.network.name(node);
         Ok(Launch {
-            program: std::env::current_exe()?,
+            program: (setting.plan.options.node_program.clone())
+                .map_or_else(std::env::current_exe, Ok)?,
             config: self.config(setting, node),
             network_file: self.folder.join("network.toml"),
             log: logs.join(format!("{name}.log")),
@@ -141,7 +142,12 @@ impl Site {
         nodes
             .par_iter()
             .try_for_each(|node| site.found_node(setting, *node))?;
-        site.write("network.toml", setting.plan.network.as_bytes())?;
+        // Nodes have the charter from the genesis, and an older program would refuse this key.
+        let mut network: toml::Table = setting.plan.network.parse()?;
+        if let Some(toml::Value::Table(charter)) = network.get_mut("charter") {
+            charter.remove("rollback_margin");
+        }
+        site.write("network.toml", network.to_string().as_bytes())?;
         site.write("prepared", &encode(&(setting.digest(), &site.genesis)))?;
         sync(folder)?;
         Ok(site)

@@ -1,6 +1,7 @@
 //! One host's nodes, from their start to their stop: their faults carried out, and their use measured.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use trellis_client::api::{NodeStatus, Stage};
 
 use super::Site;
 use super::watch::impatient_client;
-use crate::clock::{Clock, SECOND, micros, seconds};
+use crate::clock::{Clock, Micros, SECOND, micros, seconds};
 use crate::faults::{Episode, FaultedNode, Schedule};
 use crate::measure::{Meter, Usage, disk_mb};
 use crate::plan::Setting;
@@ -177,6 +178,22 @@ impl Supervisor {
             .map(|supervised| supervised.node)
             .zip(usages)
             .collect()
+    }
+
+    /// What each node uses in `span`, by one reading at each end.
+    pub async fn measure_over(&self, clock: Clock, span: Range<Micros>) -> BTreeMap<usize, Usage> {
+        let measure = async |it: &Supervised| {
+            let mut meter = Meter::default();
+            for at in [span.start, span.end] {
+                clock.until(at).await;
+                it.faulted
+                    .lock()
+                    .process_id()
+                    .inspect(|pid| meter.read_cpu(*pid));
+            }
+            (it.node, meter.usage)
+        };
+        BTreeMap::from_iter(join_all(self.nodes.iter().map(measure)).await)
     }
 
     /// The nodes that have ended by themselves.

@@ -1,5 +1,6 @@
 //! The `trellis-lab` program itself, with real nodes.
 
+mod a_capacity_run_reports;
 mod a_latecomer_catches_up;
 mod a_run_passes_and_reports;
 mod gateways_keep_their_promises;
