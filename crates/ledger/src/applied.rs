@@ -28,7 +28,7 @@ impl Applied {
     }
 
     pub(crate) fn commitments(&self) -> Commitments {
-        let confirmed = merkle::root(self.confirmations.iter().map(Confirmation::leaf).collect());
+        let confirmed = merkle::root(Confirmation::leaves(&self.confirmations));
         Commitments {
             confirmed,
             created: OUTPUTS.hash(&self.created),

@@ -36,7 +36,8 @@ struct Parsed {
     fields: Fields,
     payments_hash: Hash,
     hash: Hash,
-    count: usize,
+    /// Where each payment ends. Finding that anew would be a chain of cache misses, each waiting for the last.
+    ends: Vec<u32>,
     has_long_payment: bool,
     size: usize,
 }
@@ -93,11 +94,11 @@ impl Batch {
         if content > MAX_BATCH_BYTES || fields.notices.len() > MAX_NOTICES {
             return Err(BatchError::TooLarge);
         }
-        let (mut count, mut has_long_payment, mut rest) = (0, false, &fields.payments[..]);
+        let (mut ends, mut has_long_payment, mut rest) = (Vec::new(), false, &fields.payments[..]);
         while !rest.is_empty() {
             let (payment, after) = PaymentView::split_first(rest)?;
             (has_long_payment, rest) = (has_long_payment || payment.is_long(), after);
-            count += 1;
+            ends.push((fields.payments.len() - rest.len()) as u32);
         }
         // The signature is inside the hash, so that history fetched by hash can be audited in full.
         let hash = BATCH.hash_of(&(
@@ -111,7 +112,7 @@ impl Batch {
             fields,
             payments_hash,
             hash,
-            count,
+            ends,
             has_long_payment,
             size: content + FRAME_BYTES,
         })))
@@ -136,7 +137,7 @@ impl Batch {
     }
 
     pub fn payment_count(&self) -> usize {
-        self.0.count
+        self.0.ends.len()
     }
 
     /// Whether every program that runs this version of the protocol can decode it. If not, no ledger may have it.
@@ -151,11 +152,10 @@ impl Batch {
     }
 
     pub fn payments(&self) -> impl Iterator<Item = PaymentView<'_>> {
-        let mut rest = &self.0.fields.payments[..];
-        std::iter::from_fn(move || {
-            let (payment, after) = PaymentView::split_first(rest).ok()?;
-            rest = after;
-            Some(payment)
+        let (bytes, mut start) = (&self.0.fields.payments, 0);
+        self.0.ends.iter().map(move |&end| {
+            let start = std::mem::replace(&mut start, end);
+            PaymentView::of_parsed(&bytes[start as usize..end as usize])
         })
     }
 
@@ -206,7 +206,7 @@ impl std::fmt::Debug for Batch {
             self.hash(),
             self.lane(),
             self.number(),
-            self.0.count
+            self.payment_count()
         )
     }
 }

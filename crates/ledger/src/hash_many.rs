@@ -10,11 +10,11 @@ use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter};
 use crate::{Domain, Hash};
 
 // The flags of BLAKE3's compression function, from its specification.
-const CHUNK_START: u8 = 1;
-const CHUNK_END: u8 = 2;
+pub(crate) const CHUNK_START: u8 = 1;
+pub(crate) const CHUNK_END: u8 = 2;
 const PARENT: u8 = 4;
-const ROOT: u8 = 8;
-const KEYED_HASH: u8 = 16;
+pub(crate) const ROOT: u8 = 8;
+pub(crate) const KEYED_HASH: u8 = 16;
 
 const PAGE_CHUNKS: usize = 16;
 pub(crate) const PAGE_BYTES: usize = PAGE_CHUNKS * CHUNK_LEN;

@@ -16,10 +16,17 @@ pub struct Confirmation {
 
 impl Confirmation {
     pub(crate) fn leaf(&self) -> Hash {
-        let mut bytes = [0; 40];
-        bytes[..32].copy_from_slice(&self.id.0);
-        bytes[32..].copy_from_slice(&self.first_output.to_le_bytes());
-        LEAF.hash(&bytes)
+        LEAF.hash_parts(&[&self.id.0, &self.first_output.to_le_bytes()])
+    }
+
+    /// The same for many, side by side.
+    pub(crate) fn leaves(all: &[Confirmation]) -> Vec<Hash> {
+        let numbers = Vec::from_iter(all.iter().map(|it| it.first_output.to_le_bytes()));
+        let parts = all
+            .iter()
+            .zip(&numbers)
+            .map(|(it, number)| [&it.id.0[..], number]);
+        LEAF.hash_each(&Vec::from_iter(parts))
     }
 }
 
@@ -122,11 +129,8 @@ impl Ledger {
     }
 
     pub fn confirmations(&self, network: &Hash) -> Vec<Confirmation> {
-        self.applied()
-            .map(|(payment, first_output)| Confirmation {
-                id: payment.id(network),
-                first_output,
-            })
-            .collect()
+        let (payments, numbers): (Vec<_>, Vec<_>) = self.applied().unzip();
+        let numbered = PaymentView::ids(network, payments).into_iter().zip(numbers);
+        Vec::from_iter(numbered.map(|(id, first_output)| Confirmation { id, first_output }))
     }
 }

@@ -25,6 +25,7 @@ mod genesis;
 mod governance;
 mod hash;
 mod hash_many;
+mod hash_short;
 mod header;
 mod hex_text;
 mod junk;

@@ -121,11 +121,17 @@ impl<'a> PaymentView<'a> {
         Ok((PaymentView { bytes }, rest))
     }
 
+    /// `bytes` must be a payment that [`PaymentView::split_first`] has returned.
+    pub(crate) fn of_parsed(bytes: &'a [u8]) -> PaymentView<'a> {
+        PaymentView { bytes }
+    }
+
     pub fn bytes(self) -> &'a [u8] {
         self.bytes
     }
 
     /// What its extension holds. A format above [`ACCOUNT_FORMAT`] needs a later version of the protocol.
+    #[inline]
     pub fn format(self) -> u8 {
         self.bytes[0]
     }
@@ -135,16 +141,25 @@ impl<'a> PaymentView<'a> {
         ID.hash_parts(&[&network.0, self.body()])
     }
 
+    /// The id of each. Side by side they cost a fifth as much.
+    pub fn ids(network: &Hash, payments: impl IntoIterator<Item = PaymentView<'a>>) -> Vec<Hash> {
+        let parts = payments.into_iter().map(|it| [&network.0[..], it.body()]);
+        ID.hash_each(&Vec::from_iter(parts))
+    }
+
     /// All but the signatures. Two payments have one id just if they have one body.
+    #[inline]
     pub fn body(self) -> &'a [u8] {
         &self.bytes[..self.signatures_at()]
     }
 
     /// The last close time at which a ledger can take the payment.
+    #[inline]
     pub fn expiry_ms(self) -> u64 {
         u64::from_le_bytes(array_at(self.bytes, 6))
     }
 
+    #[inline]
     pub fn inputs(self) -> impl ExactSizeIterator<Item = u64> + Clone + 'a {
         self.bytes[FIXED_BYTES..self.outputs_at()]
             .as_chunks()
@@ -153,6 +168,7 @@ impl<'a> PaymentView<'a> {
             .map(|bytes| u64::from_le_bytes(*bytes))
     }
 
+    #[inline]
     pub fn outputs(self) -> impl ExactSizeIterator<Item = Output> + Clone + 'a {
         self.output_bytes()
             .as_chunks()
@@ -162,10 +178,12 @@ impl<'a> PaymentView<'a> {
     }
 
     /// The outputs, laid end to end as they are stored.
+    #[inline]
     pub fn output_bytes(self) -> &'a [u8] {
         &self.bytes[self.outputs_at()..self.changes_at()]
     }
 
+    #[inline]
     pub fn supply_changes(self) -> impl ExactSizeIterator<Item = SupplyChange> + Clone + 'a {
         self.bytes[self.changes_at()..self.signers_at()]
             .as_chunks::<SUPPLY_CHANGE_BYTES>()
@@ -178,6 +196,7 @@ impl<'a> PaymentView<'a> {
             })
     }
 
+    #[inline]
     pub fn signers(self) -> impl ExactSizeIterator<Item = PublicKey> + Clone + 'a {
         self.bytes[self.signers_at()..self.spans_at()]
             .as_chunks()
@@ -191,6 +210,7 @@ impl<'a> PaymentView<'a> {
     }
 
     /// One for each signer. A sole signer is for all the inputs, so its span takes no bytes.
+    #[inline]
     pub fn spans(self) -> impl Iterator<Item = Span> + Clone + 'a {
         let sole = (self.bytes[4] == 1).then_some(0..self.bytes[1]);
         let (written, _) = self.bytes[self.spans_at()..self.reference_at()].as_chunks();
@@ -260,6 +280,7 @@ impl<'a> PaymentView<'a> {
         own.chain(self.mandate_claim())
     }
 
+    #[inline]
     pub fn signatures(self) -> impl ExactSizeIterator<Item = Signature> + Clone + 'a {
         self.bytes[self.signatures_at()..]
             .as_chunks()
@@ -277,22 +298,27 @@ impl<'a> PaymentView<'a> {
         Payment(Bytes::copy_from_slice(self.bytes))
     }
 
+    #[inline]
     fn outputs_at(self) -> usize {
         FIXED_BYTES + 8 * usize::from(self.bytes[1])
     }
 
+    #[inline]
     fn changes_at(self) -> usize {
         self.outputs_at() + OUTPUT_BYTES * usize::from(self.bytes[2])
     }
 
+    #[inline]
     fn signers_at(self) -> usize {
         self.changes_at() + SUPPLY_CHANGE_BYTES * usize::from(self.bytes[3])
     }
 
+    #[inline]
     fn spans_at(self) -> usize {
         self.signers_at() + 32 * usize::from(self.bytes[4])
     }
 
+    #[inline]
     fn reference_at(self) -> usize {
         match self.bytes[4] {
             1 => self.spans_at(),
@@ -300,10 +326,12 @@ impl<'a> PaymentView<'a> {
         }
     }
 
+    #[inline]
     fn reference_end(self) -> usize {
         self.reference_at() + usize::from(self.bytes[5])
     }
 
+    #[inline]
     fn signatures_at(self) -> usize {
         self.bytes.len() - 64 * usize::from(self.bytes[4])
     }

@@ -37,10 +37,7 @@ impl Receipt {
             .iter()
             .position(|confirmation| confirmation.id == *id)?;
         let (payment, first_output) = ledger.applied().nth(index)?;
-        let path = merkle::path(
-            confirmations.iter().map(Confirmation::leaf).collect(),
-            index,
-        );
+        let path = merkle::path(Confirmation::leaves(&confirmations), index);
         let (payment, header) = (payment.to_payment(), ledger.header.clone());
         Some(Receipt {
             payment,

@@ -2,7 +2,7 @@
 //! so this needs neither signatures nor the outputs being spent.
 
 use crate::applied::Commitments;
-use crate::{Applied, Confirmation, Hash, Ledger, OUTPUT_BYTES, State, SupplyChange};
+use crate::{Applied, Confirmation, Hash, Ledger, OUTPUT_BYTES, PaymentView, State, SupplyChange};
 
 /// Replaying a ledger did not lead to its header. The state is unusable afterwards.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -37,14 +37,14 @@ impl Ledger {
             created: Vec::with_capacity(created_bytes),
             confirmations: Vec::with_capacity(payments.len()),
         };
-        for payment in payments {
+        let ids = PaymentView::ids(network, payments.iter().copied());
+        for (payment, id) in payments.into_iter().zip(ids) {
             inputs.extend(payment.inputs());
             supply_changes.extend(payment.supply_changes());
             let first_output = first + applied.output_count();
-            applied.confirmations.push(Confirmation {
-                id: payment.id(network),
-                first_output,
-            });
+            applied
+                .confirmations
+                .push(Confirmation { id, first_output });
             applied.created.extend_from_slice(payment.output_bytes());
         }
         Summary {

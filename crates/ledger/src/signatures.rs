@@ -73,7 +73,7 @@ pub fn check_batches(network: &Hash, batches: &[Batch]) -> Vec<Vec<Checked>> {
 }
 
 pub fn check_payments(network: &Hash, payments: &[PaymentView]) -> Vec<Checked> {
-    let ids: Vec<Hash> = payments.iter().map(|payment| payment.id(network)).collect();
+    let ids = PaymentView::ids(network, payments.iter().copied());
     let (mut claims, mut counts) = (Vec::with_capacity(ids.len()), Vec::with_capacity(ids.len()));
     for (payment, id) in payments.iter().zip(&ids) {
         let (before, own) = (claims.len(), payment.claims(*id));

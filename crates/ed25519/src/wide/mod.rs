@@ -15,6 +15,7 @@
 
 mod avx2;
 mod avx512;
+mod challenge;
 mod scalar;
 #[cfg(test)]
 mod scalar_tests;
@@ -23,9 +24,9 @@ mod term;
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::Rng;
-use sha2::{Digest, Sha512};
 
 use crate::{Claim, Method};
+use challenge::challenge;
 use scalar::{add_product, is_below_order, words};
 use term::{BIASES, Term};
 
@@ -36,37 +37,40 @@ pub(crate) fn all_hold(
     claims: &[Claim<impl AsRef<[u8]>>],
     weights: &mut ChaCha8Rng,
 ) -> Option<bool> {
-    let has_small_order: unsafe fn(&[Term]) -> bool = match method {
-        Method::Avx512 if avx512::is_available() => avx512::has_small_order,
-        Method::Avx2 if avx2::is_available() => avx2::has_small_order,
+    // SAFETY: these functions are safe but for the instructions that they need, and each arm finds those to be there.
+    let (challenges, has_small_order): (_, unsafe fn(&[Term]) -> bool) = match method {
+        Method::Avx512 if avx512::is_available() => (
+            unsafe { avx512::challenges(claims) },
+            avx512::has_small_order,
+        ),
+        Method::Avx2 if avx2::is_available() => (
+            claims.iter().map(challenge).collect(),
+            avx2::has_small_order,
+        ),
         _ => return None,
     };
-    // SAFETY: the function is safe but for the instructions that it needs, and those were just found to be there.
-    Some(terms(claims, weights).is_some_and(|terms| unsafe { has_small_order(&terms) }))
+    // SAFETY: as above.
+    Some(
+        terms(claims, &challenges, weights).is_some_and(|terms| unsafe { has_small_order(&terms) }),
+    )
 }
 
 /// The terms of the equation, with those that have long multipliers first. `None` if some `s` is too large.
-fn terms(claims: &[Claim<impl AsRef<[u8]>>], weights: &mut ChaCha8Rng) -> Option<Vec<Term>> {
+fn terms(
+    claims: &[Claim<impl AsRef<[u8]>>],
+    challenges: &[[u8; 64]],
+    weights: &mut ChaCha8Rng,
+) -> Option<Vec<Term>> {
     let (mut keys, mut nonces) = (
         Vec::with_capacity(2 * claims.len() + 2),
         Vec::with_capacity(claims.len()),
     );
     let (mut base_added, mut base_taken) = ([0; 5], [0; 5]);
-    for Claim {
-        key,
-        digest,
-        signature,
-    } in claims
-    {
+    for (Claim { key, signature, .. }, challenge) in claims.iter().zip(challenges) {
         let ([nonce, response], _) = signature.as_chunks::<32>() else {
             unreachable!("64 bytes are two halves")
         };
         let response = Some(words(response)).filter(|response| is_below_order(*response))?;
-        let challenge = Sha512::new()
-            .chain_update(nonce)
-            .chain_update(key)
-            .chain_update(digest)
-            .finalize();
         // A weight is sixteen random digits, so that it needs no seventeenth for a carry. It may be negative.
         let mut digits = [0; 16];
         weights.fill_bytes(&mut digits);
@@ -81,7 +85,7 @@ fn terms(claims: &[Claim<impl AsRef<[u8]>>], weights: &mut ChaCha8Rng) -> Option
             size,
             response,
         );
-        add_product(&mut product, size, words::<4>(&challenge));
+        add_product(&mut product, size, words::<4>(challenge));
         keys.push(Term::long(*key, product, is_negative));
         nonces.push(Term::short(*nonce, digits));
     }

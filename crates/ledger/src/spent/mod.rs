@@ -151,7 +151,13 @@ impl SpentBits {
     }
 
     fn place_of(&self, number: u64) -> usize {
-        self.ends.partition_point(|end| *end <= number)
+        // The newest pages are plain, so counting back from the end mostly spares the search.
+        let from_end = self.end().saturating_sub(number).div_ceil(PAGE_BITS);
+        let guess = self.ends.len().saturating_sub(from_end as usize);
+        match self.ends.get(guess) {
+            Some(end) if (self.start_of(guess)..*end).contains(&number) => guess,
+            _ => self.ends.partition_point(|end| *end <= number),
+        }
     }
 
     /// Each page that `range` reaches into, with its first number and the offsets in it that are in `range`.

@@ -51,8 +51,9 @@ impl Draft {
 
     pub fn add(&mut self, network: &Hash, salt: &Salt, ledger: &Ledger) {
         let (when, born_spent) = (When::from(&ledger.header), ledger.born_spent());
-        for (index, (payment, first_output)) in (0..).zip(ledger.applied()) {
-            let id = payment.id(network);
+        let applied = Vec::from_iter(ledger.applied());
+        let ids = PaymentView::ids(network, applied.iter().map(|it| it.0));
+        for ((index, (payment, first_output)), id) in (0..).zip(applied).zip(ids) {
             self.ids.push((
                 salt.of_id(&id),
                 Place {

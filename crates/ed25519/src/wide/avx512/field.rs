@@ -5,8 +5,8 @@
 use std::arch::x86_64::{
     __m512i, __mmask8, _mm512_add_epi64 as add, _mm512_and_si512 as and, _mm512_cmpeq_epi64_mask,
     _mm512_madd52hi_epu64 as add_high, _mm512_madd52lo_epu64 as add_low, _mm512_mask_blend_epi64,
-    _mm512_or_si512, _mm512_permutexvar_epi64, _mm512_set1_epi64, _mm512_setr_epi64,
-    _mm512_setzero_si512 as zero, _mm512_slli_epi64 as up, _mm512_srli_epi64 as down,
+    _mm512_or_si512, _mm512_permutexvar_epi64, _mm512_rol_epi64 as rotate, _mm512_set1_epi64,
+    _mm512_setr_epi64, _mm512_setzero_si512 as zero, _mm512_srli_epi64 as down,
     _mm512_sub_epi64 as sub, _mm512_test_epi64_mask,
 };
 
@@ -46,7 +46,11 @@ fn fold(columns: [__m512i; 10]) -> Loose {
     let mut limbs = [zero(); 5];
     for i in 0..5 {
         let over = columns[i + 5];
-        limbs[i] = add(add(columns[i], over), add(add(over, over), up::<4>(over)));
+        // The top bits are clear, so rotating is shifting. The compiler would turn a shift into slower multiplications.
+        limbs[i] = add(
+            add(columns[i], over),
+            add(rotate::<1>(over), rotate::<4>(over)),
+        );
     }
     Loose(limbs)
 }

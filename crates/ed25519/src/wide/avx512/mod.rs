@@ -5,6 +5,7 @@ macro_rules! vectorized {
     ($($function:item)*) => { $(#[target_feature(enable = "avx512f,avx512ifma")] $function)* };
 }
 
+mod challenges;
 #[cfg(test)]
 #[path = "../curve_tests.rs"]
 mod curve_tests;
@@ -18,6 +19,7 @@ mod rows;
 #[path = "../sum.rs"]
 mod sum;
 
+pub(super) use challenges::challenges;
 pub(super) use sum::has_small_order;
 
 const LANES: usize = 8;
