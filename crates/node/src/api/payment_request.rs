@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use trellis_client::api::{self, Delay, ErrorCode, PaymentStatus};
-use trellis_ledger::{Hash, Malformed, Payment};
+use trellis_ledger::{Hash, Malformed, Payment, PaymentView};
 use trellis_replica::{Answer, TryLater};
 use trellis_store::index::{Place, Reader};
 
@@ -81,6 +81,8 @@ impl PaymentRequest {
         let max_lifetime_ms = api.handle.view().borrow().rulebook.charter.max_lifetime_ms;
         request.cutoff = (OVERLOAD_CUTOFF < wait).then(|| Instant::now() + OVERLOAD_CUTOFF);
         let mut queued = Vec::with_capacity(payments.len());
+        let views = payments.iter().flatten().map(Payment::view);
+        let mut ids = PaymentView::ids(&api.network, views).into_iter();
         for (index, payment) in (0..).zip(payments) {
             let payment = match payment {
                 Ok(payment) => payment,
@@ -90,7 +92,7 @@ impl PaymentRequest {
                     continue;
                 }
             };
-            let id = payment.view().id(&api.network);
+            let id = ids.next().expect("each payment has an id");
             request.payments[index as usize].id = id;
             let life_ms = payment.view().expiry_ms().saturating_sub(now.wall_ms);
             queued.push(QueuedPayment {

@@ -11,6 +11,7 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
+use smallvec::SmallVec;
 use tokio::time::Instant;
 use trellis_client::api::Wait;
 use trellis_ledger::Hash;
@@ -28,7 +29,7 @@ const LATEST_WAITS: usize = 1_000;
 
 struct Pending {
     submitted: Option<Instant>,
-    subscribers: Vec<Subscriber>,
+    subscribers: SmallVec<[Subscriber; 1]>,
 }
 
 struct PendingPayments {
@@ -105,7 +106,7 @@ impl PendingPayments {
             }
             let pending = self.pending.entry(id).or_insert(Pending {
                 submitted,
-                subscribers: Vec::with_capacity(1),
+                subscribers: SmallVec::new(),
             });
             if subscriber.waits_until.is_some() && self.waiters >= MAX_WAITERS {
                 subscriber.send(StatusUpdate::try_later(TryLater::Overloaded));
@@ -120,6 +121,7 @@ impl PendingPayments {
     }
 
     fn resolve(&mut self, answers: Vec<(Hash, Answer)>, now: Instant) {
+        let mut waits = Vec::with_capacity(answers.len());
         for (id, answer) in answers {
             let Some(Pending {
                 submitted,
@@ -133,9 +135,10 @@ impl PendingPayments {
                 .iter()
                 .for_each(|subscriber| subscriber.send(StatusUpdate::Answer(answer)));
             if let (Answer::Confirmed { .. }, Some(submitted)) = (answer, submitted) {
-                self.times.record(now - submitted);
+                waits.push(now - submitted);
             }
         }
+        self.times.record(&waits);
     }
 
     fn sweep(&mut self) {
@@ -161,12 +164,16 @@ pub(crate) struct ConfirmationTimes {
 }
 
 impl ConfirmationTimes {
-    fn record(&self, wait: Duration) {
-        self.histogram.observe(wait.as_secs_f64());
+    fn record(&self, waits: &[Duration]) {
+        waits
+            .iter()
+            .for_each(|wait| self.histogram.observe(wait.as_secs_f64()));
         let mut latest_ms = self.latest_ms.lock();
-        latest_ms.truncate(LATEST_WAITS - 1);
-        latest_ms.push_front(wait.as_millis() as u64);
-        self.new.fetch_add(1, Ordering::Relaxed);
+        for wait in &waits[waits.len().saturating_sub(LATEST_WAITS)..] {
+            latest_ms.truncate(LATEST_WAITS - 1);
+            latest_ms.push_front(wait.as_millis() as u64);
+        }
+        self.new.fetch_add(waits.len(), Ordering::Relaxed);
     }
 
     /// The times since the last call, or the latest of them if there were many.

@@ -22,9 +22,9 @@ use crate::command::{QueuePlaces, QueuedPayment, Screened};
 use crate::handle::Handle;
 
 /// The most payments that are checked as one. One bad signature makes its whole group cost several times as much.
-pub(super) const FULL_GROUP: usize = 512;
+pub(super) const FULL_GROUP: usize = 2_048;
 /// The most payments that are taken from a client's queue at a time.
-const FULL_ROUND: usize = 32 * FULL_GROUP;
+const FULL_ROUND: usize = 8 * FULL_GROUP;
 /// Up to about a millisecond of checking costs less on the API's own thread than a trip to another.
 const FEW_SIGNATURES: usize = 48;
 /// While payments arrive at most this far apart, a small group waits [`BATCHING_DELAY`] for more.
@@ -32,17 +32,37 @@ const BUSY_GAP: Duration = Duration::from_micros(500);
 const BATCHING_DELAY: Duration = Duration::from_millis(4);
 /// A payment costs a third as much in a group of this many as alone, and little less in one twice the size.
 const EFFICIENT_GROUP: usize = 24;
+/// While payments arrive at most this far apart, a group waits up to [`RUSH_DELAY`] to reach [`LARGE_GROUP`].
+const RUSH_GAP: Duration = Duration::from_micros(125);
+const RUSH_DELAY: Duration = Duration::from_millis(20);
+/// A payment costs a third as much again in a group of this many. It then becomes one batch, which peers check at that price too.
+const LARGE_GROUP: usize = 1_024;
 /// Groups that are checked on worker threads at once. Clients take turns, and none can have all.
 const MAX_CHECKS: usize = 4;
 const MAX_CHECKS_EACH: usize = MAX_CHECKS - 1;
-/// For this long after a bad signature, none of its client's payments is checked on the API's own thread.
+/// For this long after a bad signature, none of its client's payments is checked on the API's own thread...
 const DISTRUST: Duration = Duration::from_secs(10);
+/// ...or in a larger group than this.
+const DISTRUSTED_GROUP: usize = 256;
 
 /// At most [`FULL_GROUP`] payments of one client.
 pub(super) struct Submission {
     pub client: Option<Arc<Client>>,
     pub payments: Vec<QueuedPayment>,
     pub places: QueuePlaces,
+}
+
+impl Submission {
+    /// Adds further submissions, until it has a full round or the queue is empty.
+    fn fill_from(&mut self, queued: &mut mpsc::UnboundedReceiver<Submission>) {
+        while self.payments.len() < FULL_ROUND
+            && let Ok(next) = queued.try_recv()
+        {
+            self.payments.extend(next.payments);
+            self.places.own.merge(next.places.own);
+            self.places.shared.merge(next.places.shared);
+        }
+    }
 }
 
 /// Takes one client's submissions from its queue to the replica.
@@ -54,6 +74,7 @@ pub(super) struct Pipeline {
     checks: Arc<Semaphore>,
     /// Until then, payments are arriving fast enough to wait for more.
     busy_until: Instant,
+    last_gathered: Instant,
     distrust_until: Instant,
 }
 
@@ -64,6 +85,7 @@ impl Pipeline {
             handle,
             checks: Arc::new(Semaphore::new(MAX_CHECKS)),
             busy_until: Instant::now(),
+            last_gathered: Instant::now(),
             distrust_until: Instant::now(),
         }
     }
@@ -86,7 +108,11 @@ impl Pipeline {
         queue
     }
 
-    /// Adds further submissions to `group`, until it has a full round or the queue is empty.
+    fn is_trusted(&self) -> bool {
+        Instant::now() >= self.distrust_until
+    }
+
+    /// Adds further submissions to `group`: those that are queued, and those that are worth waiting for.
     async fn gather(
         &mut self,
         group: &mut Submission,
@@ -97,13 +123,14 @@ impl Pipeline {
         } else if group.payments.len() < EFFICIENT_GROUP && Instant::now() < self.busy_until {
             tokio::time::sleep(BATCHING_DELAY).await;
         }
-        while group.payments.len() < FULL_ROUND
-            && let Ok(next) = queued.try_recv()
-        {
-            group.payments.extend(next.payments);
-            group.places.own.merge(next.places.own);
-            group.places.shared.merge(next.places.shared);
+        group.fill_from(queued);
+        let count = group.payments.len();
+        let gap = self.last_gathered.elapsed() / count as u32;
+        if gap <= RUSH_GAP && (EFFICIENT_GROUP..LARGE_GROUP).contains(&count) && self.is_trusted() {
+            tokio::time::sleep(RUSH_DELAY.min(gap * (LARGE_GROUP - count) as u32)).await;
+            group.fill_from(queued);
         }
+        self.last_gathered = Instant::now();
         // Two payments may arrive together by chance, so only further ones count.
         let beyond_chance = group.payments.len().min(EFFICIENT_GROUP).saturating_sub(2);
         self.busy_until = Instant::now() + BUSY_GAP * beyond_chance as u32;
@@ -117,7 +144,7 @@ impl Pipeline {
     ) -> Vec<QueuedPayment> {
         // An input may have to come from the disk, for which neither this thread nor the replica's may wait.
         let is_quick = signatures(&payments) <= FEW_SIGNATURES
-            && Instant::now() >= self.distrust_until
+            && self.is_trusted()
             && (payments.iter()).all(|queued| queued.payment.view().inputs().len() == 0);
         let checked = match is_quick {
             true => check_payments(
@@ -133,8 +160,8 @@ impl Pipeline {
                 false => bad.push(queued),
             }
         }
-        if let Some(client) = client.filter(|_| !bad.is_empty()) {
-            client.charge_bad_signatures(bad.len(), signatures(&bad));
+        if !bad.is_empty() {
+            client.inspect(|it| it.charge_bad_signatures(bad.len(), signatures(&bad)));
             self.distrust_until = Instant::now() + DISTRUST;
         }
         for queued in bad {
@@ -146,6 +173,11 @@ impl Pipeline {
     /// A backlog is checked on several threads at once, so that one client's rate is not bound by one core. Each goes from
     /// group to group by itself, since the API's thread may be busy, and lets other clients have a turn in between.
     async fn check_on_workers(&self, payments: &[QueuedPayment]) -> Vec<Checked> {
+        let most = if self.is_trusted() {
+            FULL_GROUP
+        } else {
+            DISTRUSTED_GROUP
+        };
         let check = async |part: Vec<Payment>| {
             let (checks, network) = (self.checks.clone(), self.network);
             let (history, runtime) = (self.handle.history().clone(), runtime::Handle::current());
@@ -155,14 +187,15 @@ impl Pipeline {
                 let _turn = first_turn.take().unwrap_or_else(next_turn);
                 check_and_read_inputs(&network, &*history, group)
             };
-            let work = move || Vec::from_iter(part.chunks(FULL_GROUP).flat_map(check_group));
+            let work = move || Vec::from_iter(part.chunks(most).flat_map(check_group));
             match spawn_blocking(work).await {
                 Ok(checked) => checked,
                 // The node is stopping.
                 Err(_) => std::future::pending().await,
             }
         };
-        let part = payments.len().div_ceil(MAX_CHECKS_EACH).max(FULL_GROUP);
+        let workers = payments.len().div_ceil(most).clamp(1, MAX_CHECKS_EACH);
+        let part = payments.len().div_ceil(workers).max(1);
         let parts = Vec::from_iter(payments.chunks(part).map(payments_of).map(check));
         join_all(parts).await.concat()
     }
