@@ -146,4 +146,10 @@ impl Context<'_> {
     pub fn is_busy(&self) -> bool {
         self.outbox.is_busy
     }
+
+    /// Whether we are busy in a network that is large enough for forwarders. Most of its work goes by the slot and the batch,
+    /// so fewer batches relieve it, and fewer payments hardly do.
+    pub fn is_crowded(&self) -> bool {
+        self.is_busy() && self.spreads()
+    }
 }

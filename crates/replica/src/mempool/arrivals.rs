@@ -10,7 +10,7 @@ use trellis_ledger::{Batch, Checked, Hash, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::Mempool;
-use super::limits::{ACKNOWLEDGING_MS, CHECKING_MS, MOST_LAG_MS, QUEUE_MS};
+use super::limits::{ACKNOWLEDGING_MS, CHECKING_MS, CROWDED_MS, MOST_LAG_MS, QUEUE_MS};
 use super::pending::{Location, Pending};
 use crate::Message;
 use crate::common::progress::Pace;
@@ -96,7 +96,7 @@ impl Mempool {
             true => QUEUE_MS.max(round_trip_ms + CHECKING_MS),
             false => QUEUE_MS + round_trip_ms + pace.latency_ms,
         };
-        pace.interval_ms + way_ms
+        pace.interval_ms + way_ms + u64::from(cx.is_crowded()) * CROWDED_MS
     }
 
     pub fn on_have(&mut self, cx: &mut Context, from: &PublicKey, batches: &[ShortHash]) {

@@ -12,8 +12,10 @@ pub(super) const GATHER_MS: u64 = 5;
 /// TCP paces a batch of more than a few packets over much of a round trip, and it then misses its leader. So
 /// a lane that holds this much cuts early...
 pub(super) const SMALL_BATCH_BYTES: usize = 3_000;
-/// ...up to this many times in an interval.
+/// ...up to this many times in an interval...
 pub(super) const LARGE_CUTS_PER_SLOT: u64 = 6;
+/// ...or this many, in a crowded network.
+pub(super) const CROWDED_CUTS_PER_SLOT: u64 = 2;
 
 // The window.
 
@@ -21,6 +23,8 @@ pub(super) const LARGE_CUTS_PER_SLOT: u64 = 6;
 pub(super) const QUEUE_MS: u64 = 1_000;
 /// Where voters are far away, it may take the round trip and this long: for their checks to gather, and their word to find a packet.
 pub(super) const CHECKING_MS: u64 = 600;
+/// In a crowded network it may take this much longer. It waits for a processor at a dozen threads, however little the lane sends.
+pub(super) const CROWDED_MS: u64 = 1_500;
 /// A round trip that has grown by more than this is taken to stand in a queue. With no bound, full links stayed full.
 pub(super) const MOST_LAG_MS: u64 = 1_000;
 /// A voter that has acknowledged none of our batches for this long is not waited for.

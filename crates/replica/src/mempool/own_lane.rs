@@ -10,8 +10,8 @@ use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment};
 
 use super::Mempool;
 use super::limits::{
-    BLIND_CUT_MS, GATHER_MS, LARGE_CUTS_PER_SLOT, PACED_CUTS_PER_SECOND, PACING_BURST_MS,
-    SMALL_BATCH_BYTES,
+    BLIND_CUT_MS, CROWDED_CUTS_PER_SLOT, GATHER_MS, LARGE_CUTS_PER_SLOT, PACED_CUTS_PER_SECOND,
+    PACING_BURST_MS, SMALL_BATCH_BYTES,
 };
 use super::pending::Location;
 use super::window::Census;
@@ -66,16 +66,20 @@ impl Lane {
 
     /// When the queued payments must go out: at the next moment that is just in time for some proposal, and otherwise
     /// once the oldest has waited long enough.
-    fn cut_ms(&self, view: &View, forecast: &Forecast) -> u64 {
-        let tuning = view.config.tuning;
+    fn cut_ms(&self, cx: &Context, forecast: &Forecast) -> u64 {
+        let tuning = cx.config.tuning;
+        let most_cuts = match cx.is_crowded() {
+            true => CROWDED_CUTS_PER_SLOT,
+            false => LARGE_CUTS_PER_SLOT,
+        };
         let deadlines =
             (forecast.leave_ms.iter()).map(|ms| ms.saturating_sub(tuning.cut_margin_ms));
         let next_ms = deadlines.filter(|at_ms| *at_ms >= self.oldest_ms).min();
         let longest_ms = match next_ms {
             _ if forecast.is_resting => GATHER_MS,
-            _ if self.bytes >= SMALL_BATCH_BYTES => forecast.interval_ms / LARGE_CUTS_PER_SLOT,
+            _ if self.bytes >= SMALL_BATCH_BYTES => forecast.interval_ms / most_cuts,
             Some(_) => tuning.cut_age_ms,
-            None => (forecast.interval_ms).clamp(BLIND_CUT_MS, BLIND_CUT_MS * view.window()),
+            None => (forecast.interval_ms).clamp(BLIND_CUT_MS, BLIND_CUT_MS * cx.window()),
         };
         next_ms.unwrap_or(u64::MAX).min(self.oldest_ms + longest_ms)
     }
@@ -168,7 +172,9 @@ impl Mempool {
 
     /// Packs the queued payments into batches, as far as the window, its pace and our firm's share have room.
     pub fn cut(&mut self, cx: &mut Context) -> Vec<Cut> {
-        let (now_ms, rate) = (cx.now.steady_ms, self.window.pacing_rate(cx.now));
+        let now_ms = cx.now.steady_ms;
+        // Pacing spares links at the price of more batches, which is the wrong trade where processors are short.
+        let rate = (self.window.pacing_rate(cx.now)).filter(|_| !cx.is_crowded());
         if !self.has_lane(cx) || now_ms < self.lane.paid_until_ms.max(self.paced_ms(cx)) {
             return Vec::new();
         }
