@@ -10,10 +10,12 @@ use trellis_ledger::PublicKey;
 pub(super) const COMPRESSED: u32 = 1 << 31;
 /// No longer message is compressed, so none can expand to more.
 const MAX_BYTES: usize = 1 << 10;
+/// A shorter one, such as a `Have`, repeats nothing, and each try sets up a table of several kilobytes.
+const MIN_BYTES: usize = 40;
 
 /// `None` if that gains nothing.
 pub(super) fn compress(encoded: &[u8], sender: &PublicKey) -> Option<Vec<u8>> {
-    if encoded.len() > MAX_BYTES {
+    if !(MIN_BYTES..=MAX_BYTES).contains(&encoded.len()) {
         return None;
     }
     let compressed = lz4_flex::block::compress_with_dict(encoded, &sender.0);

@@ -1,5 +1,7 @@
 //! What every component may read.
 
+use std::collections::BTreeSet;
+
 use std::ops::Range;
 
 use trellis_ledger::trust::Roster;
@@ -183,7 +185,9 @@ impl<'a> View<'a> {
 
     /// Whether `nodes` belong to no more firms than the safety margin.
     pub fn could_all_lie(&self, nodes: NodeSet) -> bool {
-        self.roster().parties().among(&nodes).len() <= self.charter().safety_margin as usize
+        let (parties, mut seen) = (self.roster().parties(), BTreeSet::new());
+        let mut firms = nodes.iter().filter(|it| seen.insert(parties.party_of(*it)));
+        firms.nth(self.charter().safety_margin as usize).is_none()
     }
 
     /// Whether a blocking set is this many windows ahead. Liars alone cannot make it so.
