@@ -80,3 +80,9 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "That certificate expires within two days, after which the gateway gets no requests. Renew it, and send the gateway SIGHUP."
+      - alert: TrellisGatewayLowBalance
+        expr: trellis_gateway_low_balances > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A balance is below its threshold. See docs/gateway/treasury.md#low-balances."

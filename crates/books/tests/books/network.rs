@@ -654,6 +654,7 @@ impl Gateway {
             all(&it.chunks),
             all(&it.intents),
             all(&it.refusals),
+            all(&it.treasury_orders),
         ]
     }
 }

@@ -189,16 +189,16 @@ fn assert_laggards_catch_up_along(line: [usize; 5]) {
                 let pairs = pairs.filter(|&(a, b)| a != b && is_cut(a, b)).collect();
                 Fault::Cut {
                     pairs,
-                    noticed: true,
+                    noticed: false,
                 }
             };
             world.begin(crash([2, 5], Aftermath::Synced));
             let apart = world.begin(cut(&|a, b| a.max(b) >= 4));
-            world.run_for(10_000)?;
+            world.run_for(4_000)?;
+            world.end(apart);
             world.begin(cut(&|a, b| {
                 !line.windows(2).any(|it| it == [a, b] || it == [b, a])
             }));
-            world.end(apart);
             let goal = Some(world.height());
             assert!(
                 world.run_until(120_000, |it| it.tip_of(4) >= goal)?,
