@@ -7,4 +7,5 @@ When the survivor woke, all seven validators stopped within 10 ms. The watcher d
 **The likely cause,** which was not traced. Those seals are sent once, as the process ends. The watcher's log has `connection reset` for its link to the survivor, where validators that stopped
 have `unexpected end of file`. A reset can discard what has not been read. The others then sent seals on the watcher's own chain, which prove nothing to it.
 
-**It is open, and has no test,** since it takes a race in real sockets. A node that stops could pass on the proof that stopped it, as well as its own seals. Until then, stop every node by hand after a fork.
+**What was done.** A node that stops now passes on the proof that stopped it, beside its own seals. So a watcher gets it from each validator, and not only from the survivor.
+The simulator's test of forks checks that the proof is among a node's last words. It does not stage the race in real sockets, and a node that misses every copy still runs on.
