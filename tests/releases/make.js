@@ -105,6 +105,20 @@ async function payAndBeRefused(firm, partner) {
   await order(partner, "refund-again", `/v1/remittances/${reference}/refund`, {}, "already_refunded");
 }
 
+async function sellPayOutAndOrderFunds(firm) {
+  const sale = await firm.settle("/v1/payment-requests", { to: "eve", amount: "2", asset: "USD", reference: "sale" });
+  await order(firm, "purchase", "/v1/payment-requests/pay", { from: "ann", qr: sale.qr, amount: "2", asset: "USD" }, "confirmed");
+  const hold = await firm.settle("/v1/holds", usd("ann", "eve", "3"));
+  await order(firm, "capture", `/v1/holds/${hold.id}/capture`, { amount: "1" }, "confirmed");
+  const payout = await firm.settle("/v1/payouts", { from: "ann", asset: "USD", rows: [{ to: "eve", amount: "1" }, { to: "dee", amount: "2" }] });
+  await firm.receiver.expect("payout.completed", ({ id }) => id === payout.id);
+  const redemption = await firm.settle("/v1/treasury/orders", { kind: "redemption", issuer: "south", customer: "ann", amount: "5", asset: "USD", bank_reference: "R1" });
+  await south.receiver.expect("treasury_order.awaiting_issuer", (it) => it.firm === firm.name);
+  await firm.call("PUT", "/v1/treasury/thresholds/ann/USD", { below: "10" });
+  const paths = [`payment-requests/${sale.id}`, `holds/${hold.id}`, `payouts/${payout.id}`, `treasury/orders/${redemption.id}`, "treasury/thresholds", "incoming", "refusals"];
+  for (const path of paths) questions.push({ firm: firm.name, path: `/v1/${path}` });
+}
+
 async function reviewBlockAndFreeze(firm) {
   const pay = (key, body, expected) => order(firm, key, "/v1/payments", body, expected);
   const held = (direction, amount) => firm.receiver.expect("review.held", ({ proposal }) => proposal.direction === direction && proposal.amount === amount);
@@ -135,8 +149,7 @@ async function changeSeedAndLeaveWebhooks(firm) {
   firm.receiver.answer = (event) => (refused.set(JSON.stringify(event), event), 503);
   await firm.deposit(oldAddress, "9", "USD");
   await eventually("the deposit is allowed", () => [...refused.values()].some(({ type, data }) => type === "review.allowed" && data.proposal.amount === "9.00"));
-  // What is left is cal's two credits under review, and fay's frozen money.
-  await eventually("the rest is swept", async () => (await firm.call("GET", "/v1/status")).outputs_under_old_seeds === 3);
+  await eventually("all is swept", async () => (await firm.call("GET", "/v1/status")).pending_deposits === 0);
   undelivered[firm.name] = refused;
 }
 
@@ -159,13 +172,13 @@ async function openGateways() {
   }
   await south.addCustomer("desk", {}, { USD: "1000", KES: "1000000" });
   await south.call("PUT", "/v1/rates/USD/KES", { rate: "129.25", fee: "0.50" });
-  await north.addCustomer("trellis.beacon", {}, { USD: "1" });
+  await south.addCustomer("reserve", { name: "South" }, { USD: "1000" });
 }
 
 await keepSnapshotsAndAnArchive();
 const payment = await useWallets();
 await openGateways();
-for (const step of [openCustomers, payAndBeRefused, reviewBlockAndFreeze, changeSeedAndLeaveWebhooks]) {
+for (const step of [openCustomers, payAndBeRefused, sellPayOutAndOrderFunds, reviewBlockAndFreeze, changeSeedAndLeaveWebhooks]) {
   for (const [firm, partner] of [[north, east], [east, north]]) await step(firm, partner);
 }
 const day = new Date().toISOString().slice(0, 10);

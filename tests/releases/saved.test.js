@@ -7,7 +7,7 @@ import { after, before, describe, test } from "node:test";
 
 import { eventually, trellis } from "../gateway/processes.js";
 import { assertAnswersOf, awaitUndelivered, moveToAccounts, openSavedFirms, prepareUpgrade, start, unpack, upgrade } from "./upgrading.js";
-import { RELEASES, ask, nodeFolder, openNetwork, openSite } from "./world.js";
+import { BEFORE_ACCOUNTS, RELEASES, ask, nodeFolder, openNetwork, openSite } from "./world.js";
 
 for (const release of RELEASES) {
   describe(`what ${release} stored`, () => {
@@ -46,14 +46,16 @@ for (const release of RELEASES) {
       assert.equal((await network.wallet("pay", "saver", "shop", "1", "USD")).status, "confirmed");
     });
 
-    test("the gateways upgrade their books, and every customer, payment, review and view reads the same", async () => {
+    test("the gateways open or upgrade their books, and every customer, payment, review and view reads the same", async () => {
       firms = await openSavedFirms(site, network, saved);
-      await moveToAccounts(network);
+      if (BEFORE_ACCOUNTS.includes(release)) await moveToAccounts(network);
       for (const firm of Object.values(firms)) {
-        await prepareUpgrade(firm);
-        // Books that have been unpacked cannot tell that from a restore.
-        await assert.rejects(trellis("gateway", firm.config), release === "0.1.0" ? /of version 0.1.0/ : /a copy, or a restored backup/);
-        await upgrade(firm, "--newest-books");
+        if (BEFORE_ACCOUNTS.includes(release)) {
+          await prepareUpgrade(firm);
+          // Books that have been unpacked cannot tell that from a restore.
+          await assert.rejects(trellis("gateway", firm.config), release === "0.1.0" ? /of version 0.1.0/ : /a copy, or a restored backup/);
+          await upgrade(firm, "--newest-books");
+        }
         await start(firm);
       }
       await assertSameAnswers(({ firm, key }) => firm && !key);

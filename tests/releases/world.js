@@ -9,8 +9,10 @@ import { Firm, http } from "../gateway/firms.js";
 import { Site, run, sqliteFile, startNetwork, startPostgres } from "../gateway/processes.js";
 
 /** Each release's block of ports. A trust map names its nodes' ports, so a saved network needs the same ones again. */
-const FIRST_PORTS = { "0.1.0": 18_700, "5c0b2fb9": 18_800, "5c0b2fb9-busy": 18_900 };
-export const RELEASES = ["0.1.0", "5c0b2fb9"];
+const FIRST_PORTS = { "0.1.0": 18_700, "5c0b2fb9": 18_800, "5c0b2fb9-busy": 18_900, "0.2.0": 18_600 };
+/** Their gateways held money in outputs, so their books need an upgrade. */
+export const BEFORE_ACCOUNTS = ["0.1.0", "5c0b2fb9"];
+export const RELEASES = [...BEFORE_ACCOUNTS, "0.2.0"];
 export const POSTGRES_DUMP = "north.sql";
 const RULES = `
 approval_above = { USD = "100" }
@@ -19,12 +21,13 @@ token_daily_limits = { no-desk = { USD = "30" } }`;
 
 export const savedFile = (release) => fileURLToPath(new URL(`${release}.tar.xz`, import.meta.url));
 
-export function openSite(release) {
+export async function openSite(release) {
   process.env.FIRST_PORT = FIRST_PORTS[release];
-  return Site.open();
+  return Object.assign(await Site.open(), { networkFile: release === "0.2.0" ? "network-0.2.0.toml" : "network.toml" });
 }
 
-export const openNetwork = (site, charter) => startNetwork(site, { file: "../tests/releases/network.toml", charter });
+/** A devnet starts again only with the file that founded it. */
+export const openNetwork = (site, charter) => startNetwork(site, { file: `../tests/releases/${site.networkFile}`, charter });
 
 /** North keeps its books in PostgreSQL, and east in SQLite. South is the desk. */
 export async function openFirms(site, network) {
@@ -32,7 +35,7 @@ export async function openFirms(site, network) {
   return {
     north: new Firm(site, network, "north", await startPostgres(site, "north-postgres"), options),
     east: new Firm(site, network, "east", sqliteFile(site, "east"), options),
-    south: new Firm(site, network, "south", sqliteFile(site, "south"), { remittances: 'desk_customer = "desk"' }),
+    south: new Firm(site, network, "south", sqliteFile(site, "south"), { remittances: 'desk_customer = "desk"\nreserve_customer = "reserve"' }),
   };
 }
 

@@ -12,6 +12,7 @@ mod ordering;
 mod payments;
 mod refunds;
 mod reviews;
+mod treasury;
 
 use std::sync::Arc;
 use std::time::Duration;

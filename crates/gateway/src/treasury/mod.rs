@@ -3,8 +3,8 @@
 //! Each of the two records its own order, one version after another. Money moves by ordinary payments, whose idempotency keys follow
 //! from the version that asks for them. So any gateway may take any order's next step at any time, and none is taken twice.
 
+mod deciding;
 mod following;
-mod issuing;
 mod paying;
 mod placing;
 mod thresholds;
@@ -15,15 +15,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use trellis_books::records::{TreasuryOrder, TreasuryState};
-use trellis_books::{Decision, Id, Request, Text};
+use trellis_books::Id;
 
 use crate::books::Books;
 use crate::error::{ErrorCode, Reply};
 use crate::intake::Intake;
 use crate::model::{self, read_id};
-use crate::orders::{Orders, PATIENCE, unrecorded};
+use crate::orders::{Orders, PATIENCE};
 use crate::remittances::Remittances;
 
 const PAUSE: Duration = Duration::from_secs(1);
@@ -33,8 +33,6 @@ pub struct Treasury {
     pub intake: Intake,
     pub orders: Arc<Orders>,
     pub remittances: Arc<Remittances>,
-    /// Only an issuer has one.
-    pub reserve: Option<Text>,
 }
 
 impl Treasury {
@@ -63,8 +61,8 @@ impl Treasury {
     /// Takes steps until the order has to wait.
     async fn advance(self: Arc<Self>, id: Id) -> Id {
         let steps = async {
-            while let Some(next) = self.next_version(&self.latest(id).await?).await? {
-                self.record(next, None).await?;
+            while let Some(next) = self.next_version(&self.orders.last_step(id).await?).await? {
+                self.orders.record_step(next, None).await?;
             }
             Reply::Ok(())
         };
@@ -87,22 +85,7 @@ impl Treasury {
     /// The order once it has to wait, or after a while. Its steps go on if the caller hangs up.
     async fn answer(self: &Arc<Self>, id: Id) -> Reply<model::TreasuryOrder> {
         let _ = timeout(PATIENCE, tokio::spawn(self.clone().advance(id))).await;
-        Ok(self.books.show_treasury_order(&self.latest(id).await?))
+        Ok(self.books.show_treasury_order(&self.orders.last_step(id).await?))
     }
 
-    /// Returns the order as it then stands, which another step of the same version may have taken elsewhere.
-    async fn record(&self, order: TreasuryOrder, by: Option<Text>) -> Reply<TreasuryOrder> {
-        let (id, order) = (order.id, order.into());
-        let asked = (self.intake).ask(Request::Treasury { order, by }, Instant::now() + PATIENCE);
-        match asked.await?.decision {
-            Decision::Done => self.latest(id).await,
-            decision => Err(unrecorded(decision)),
-        }
-    }
-
-    /// For one that exists, and so is missing only while the books catch up after a restore.
-    async fn latest(&self, id: Id) -> Reply<TreasuryOrder> {
-        let found = self.books.treasury_order(id).await?;
-        found.ok_or_else(|| unrecorded(Decision::Overtaken))
-    }
 }

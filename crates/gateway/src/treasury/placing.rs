@@ -48,7 +48,7 @@ impl Treasury {
             remark: None,
             problem: None,
         };
-        let recorded = self.record(order, Some(key.token)).await?;
+        let recorded = self.orders.record_step(order, Some(key.token)).await?;
         if recorded.key.is_none_or(|it| it.request != key.request) {
             return Err(unrecorded(Decision::KeyReused));
         }
@@ -65,7 +65,7 @@ impl Treasury {
         | (TreasuryState::AwaitingIssuer, TreasuryKind::Funding) = (&order.state, order.kind)
         {
             let cancelled = order.then(TreasuryState::Cancelled);
-            order = self.record(cancelled, Some(by.clone())).await?;
+            order = self.orders.record_step(cancelled, Some(by.clone())).await?;
         }
         match order.state {
             TreasuryState::Paying { .. }

@@ -1,24 +1,36 @@
-//! An issuer's side: taking its partners' orders in, and completing or rejecting them.
+//! Taking in the fundings and redemptions that partners order from an issuer.
 
 use std::sync::Arc;
 
-use trellis_books::records::{
-    Claim, ReviewState, Source, TreasuryKind, TreasuryOrder, TreasuryState,
-};
+use trellis_books::records::{Claim, ReviewState, Source, TreasuryKind, TreasuryOrder, TreasuryState};
 use trellis_books::{Id, Money, Text};
 use trellis_ledger::encode;
 
-use super::Treasury;
+use crate::books::Books;
 use crate::clock::now_ms;
-use crate::error::{ErrorCode, Reply};
-use crate::model::{self, Qr, TreasuryStatus, name_of, short_text, to_text};
+use crate::config::Remittances;
+use crate::error::{ErrorCode, Reply, SetupError};
+use crate::model::{TreasuryStatus, short_text, to_text};
+use crate::orders::Orders;
 use crate::partners::{TreasuryNotice, TreasuryReport};
 
 /// Further orders of that partner's wait at their firm.
 const OPEN_PER_PARTNER: usize = 100;
 const FUNDINGS_PER_REFERENCE: u8 = 16;
 
-impl Treasury {
+pub struct Issuer {
+    books: Arc<Books>,
+    orders: Arc<Orders>,
+    reserve: Option<Text>,
+}
+
+impl Issuer {
+    pub fn new(settings: &Remittances, books: Arc<Books>, orders: Arc<Orders>) -> Result<Issuer, SetupError> {
+        let reserve = settings.reserve_customer.as_deref().map(Text::new).transpose();
+        let reserve = reserve.map_err(|error| SetupError::Config(format!("`reserve_customer`: {error}")))?;
+        Ok(Issuer { books, orders, reserve })
+    }
+
     pub fn reserve(&self) -> Reply<&Text> {
         (self.reserve.as_ref()).ok_or_else(|| {
             ErrorCode::Declined.because("it keeps no reserve, and so takes no treasury orders")
@@ -39,7 +51,7 @@ impl Treasury {
             let order = match self.books.treasury_order(id).await? {
                 Some(order) => order,
                 None => {
-                    self.record(self.take_in(id, firm, notice).await?, None)
+                    self.orders.record_step(self.take_in(id, firm, notice).await?, None)
                         .await?
                 }
             };
@@ -128,65 +140,4 @@ impl Treasury {
         })
     }
 
-    /// Completing a funding pays it, and rejecting a redemption refunds it. The same decision again changes nothing.
-    pub async fn decide(
-        self: &Arc<Self>,
-        token: &str,
-        id: &str,
-        completes: bool,
-        note: &str,
-    ) -> Reply<model::TreasuryOrder> {
-        let (remark, by) = (
-            Some(short_text("note", note)?),
-            to_text("a token's name", token)?,
-        );
-        let mut order = self.find(id).await?;
-        let (None, Some(link)) = (&order.key, order.link) else {
-            return Err(
-                ErrorCode::BadRequest.because("only its issuer can complete or reject an order")
-            );
-        };
-        let outcome = if completes {
-            TreasuryState::Completed
-        } else {
-            TreasuryState::Rejected
-        };
-        let to = match (order.kind, completes) {
-            (TreasuryKind::Funding, true) => Some(
-                Qr {
-                    firm: order.partner.clone(),
-                    request: link,
-                }
-                .to_string(),
-            ),
-            (TreasuryKind::Redemption, false) => Some(link.to_string()),
-            _ => None,
-        };
-        if order.state == TreasuryState::AwaitingIssuer {
-            let state = match &to {
-                Some(to) => TreasuryState::Paying {
-                    by: by.clone(),
-                    to: to_text("the payee", to)?,
-                },
-                None => outcome.clone(),
-            };
-            let decided = TreasuryOrder {
-                remark: remark.clone(),
-                ..order.then(state)
-            };
-            order = self.record(decided, Some(by)).await?;
-        }
-        let is_as_asked = match order.state {
-            // Its payment has been refused already.
-            TreasuryState::AwaitingIssuer => true,
-            TreasuryState::Paying { .. } => to.is_some() && order.remark == remark,
-            _ => order.state == outcome && order.remark == remark,
-        };
-        if !is_as_asked {
-            let status = name_of(TreasuryStatus::of(&order.state));
-            return Err(ErrorCode::AlreadyDecided
-                .because(format!("the order is {status}, and not by this decision")));
-        }
-        self.answer(order.id).await
-    }
 }

@@ -1,0 +1,26 @@
+//! Recording a step of a funding or a redemption.
+
+use tokio::time::Instant;
+use trellis_books::records::TreasuryOrder;
+use trellis_books::{Decision, Id, Request, Text};
+
+use super::{Orders, PATIENCE, unrecorded};
+use crate::error::Reply;
+
+impl Orders {
+    /// Returns the order as it then stands, which another step of the same version may have taken elsewhere.
+    pub async fn record_step(&self, order: TreasuryOrder, by: Option<Text>) -> Reply<TreasuryOrder> {
+        let (id, order) = (order.id, order.into());
+        let asked = (self.intake).ask(Request::Treasury { order, by }, Instant::now() + PATIENCE);
+        match asked.await?.decision {
+            Decision::Done => self.last_step(id).await,
+            decision => Err(unrecorded(decision)),
+        }
+    }
+
+    /// For one that exists, and so is missing only while the books catch up after a restore.
+    pub async fn last_step(&self, id: Id) -> Reply<TreasuryOrder> {
+        let found = self.books.treasury_order(id).await?;
+        found.ok_or_else(|| unrecorded(Decision::Overtaken))
+    }
+}

@@ -1,0 +1,73 @@
+//! An issuer's decision on an order.
+
+use std::sync::Arc;
+
+use trellis_books::records::{TreasuryKind, TreasuryOrder, TreasuryState};
+
+use super::Treasury;
+use crate::error::{ErrorCode, Reply};
+use crate::model::{self, Qr, TreasuryStatus, name_of, short_text, to_text};
+
+impl Treasury {
+    /// Completing a funding pays it, and rejecting a redemption refunds it. The same decision again changes nothing.
+    pub async fn decide(
+        self: &Arc<Self>,
+        token: &str,
+        id: &str,
+        completes: bool,
+        note: &str,
+    ) -> Reply<model::TreasuryOrder> {
+        let (remark, by) = (
+            Some(short_text("note", note)?),
+            to_text("a token's name", token)?,
+        );
+        let mut order = self.find(id).await?;
+        let (None, Some(link)) = (&order.key, order.link) else {
+            return Err(
+                ErrorCode::BadRequest.because("only its issuer can complete or reject an order")
+            );
+        };
+        let outcome = if completes {
+            TreasuryState::Completed
+        } else {
+            TreasuryState::Rejected
+        };
+        let to = match (order.kind, completes) {
+            (TreasuryKind::Funding, true) => Some(
+                Qr {
+                    firm: order.partner.clone(),
+                    request: link,
+                }
+                .to_string(),
+            ),
+            (TreasuryKind::Redemption, false) => Some(link.to_string()),
+            _ => None,
+        };
+        if order.state == TreasuryState::AwaitingIssuer {
+            let state = match &to {
+                Some(to) => TreasuryState::Paying {
+                    by: by.clone(),
+                    to: to_text("the payee", to)?,
+                },
+                None => outcome.clone(),
+            };
+            let decided = TreasuryOrder {
+                remark: remark.clone(),
+                ..order.then(state)
+            };
+            order = self.orders.record_step(decided, Some(by)).await?;
+        }
+        let is_as_asked = match order.state {
+            // Its payment has been refused already.
+            TreasuryState::AwaitingIssuer => true,
+            TreasuryState::Paying { .. } => to.is_some() && order.remark == remark,
+            _ => order.state == outcome && order.remark == remark,
+        };
+        if !is_as_asked {
+            let status = name_of(TreasuryStatus::of(&order.state));
+            return Err(ErrorCode::AlreadyDecided
+                .because(format!("the order is {status}, and not by this decision")));
+        }
+        self.answer(order.id).await
+    }
+}
