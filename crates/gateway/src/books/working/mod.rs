@@ -11,8 +11,10 @@ mod trail;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use tokio::sync::{Mutex, RwLock, watch};
+use parking_lot::Mutex;
+use tokio::sync::{RwLock, watch};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::timeout;
 use trellis_books::rows::{Address, Head};
@@ -28,9 +30,12 @@ use super::memory::Trust;
 use super::news::LatestNews;
 use crate::database::{Database, DatabaseError, Needed, Patience, Result, Session};
 
+/// A thread that has waited this long for the working set hands its other tasks to another, since a posting may have it.
+const SHORT_WAIT: Duration = Duration::from_micros(500);
+
 pub struct WorkingSet {
     database: Database,
-    /// Never held during I/O.
+    /// Never held during I/O. An async lock would stay idle while its next holder queues behind thousands of woken orders.
     state: Mutex<State>,
     /// A reader whose [`Phones`] were outdated once holds up postings, or an import could keep it from ever ending.
     postings: RwLock<()>,
@@ -74,7 +79,8 @@ impl WorkingSet {
     }
 
     pub async fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        let mut state = self.state.lock().await;
+        let soon = self.state.try_lock_for(SHORT_WAIT);
+        let mut state = soon.unwrap_or_else(|| block_in_place(|| self.state.lock()));
         let outcome = change(&mut state);
         if let Some(unused) = state.evict() {
             spawn_blocking(move || drop(unused));

@@ -13,9 +13,9 @@ use super::holders::Holders;
 use super::trail::{Step, Trail};
 use crate::books::memory::Trust;
 
-/// A row goes once this many others have been used without it, or at most twice as many. At 25,000 payments a second that is
-/// 1.7 s, so what was read to decide a payment is still there to post it.
-const GENERATION_ROWS: usize = if cfg!(test) { 4 } else { 1 << 18 };
+/// A row goes once this many others have been used without it, or at most twice as many. A payment takes six, so the rows of
+/// all 65,536 requests that may wait are still there to decide and post them.
+const GENERATION_ROWS: usize = if cfg!(test) { 4 } else { 1 << 19 };
 const GENERATION_LEDGERS: u64 = 1_024;
 
 /// What some consecutive ledgers have done to the books.
