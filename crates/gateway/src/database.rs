@@ -158,7 +158,7 @@ impl Database {
     /// It does not wait for books that are behind, or for promises.
     pub async fn rows_at_once(&self) -> Result<Session> {
         Ok(self
-            .begin_fresh(&self.rows, BY_INDEX, STATEMENT_TIME)
+            .begin_fresh(&self.rows, BY_INDEX, STATEMENT_TIME, true)
             .await?
             .0)
     }
@@ -246,7 +246,8 @@ impl Database {
         let (patience, mut saves, mut promised) = (Patience::new(), self.freshness.saves(), None);
         loop {
             saves.mark_unchanged();
-            match self.begin_fresh(pool, settings, time_limit).await {
+            let begun = self.begin_fresh(pool, settings, time_limit, self.keeps_promises);
+            match begun.await {
                 Err(DatabaseError::Behind) => {}
                 begun => {
                     // Only what was promised when the read came, since busy books always have more.
@@ -270,6 +271,7 @@ impl Database {
         pool: &Pool,
         settings: &str,
         time_limit: Duration,
+        reads_promise: bool,
     ) -> Result<(Session, Option<u64>)> {
         let begin = match self.is_postgres() {
             true => format!("{BEGIN_SNAPSHOT}; {settings}"),
@@ -282,9 +284,14 @@ impl Database {
             Needed::Ledger(needed) => needed,
         };
         // An older promise has been kept, or is from a chain that was given up.
-        let begin = format!(
-            "{begin}; SELECT ledger || ' ' || COALESCE((SELECT ledger FROM promise WHERE close_time_ms >= {since_ms}), 0) FROM posted_head"
-        );
+        let promised = match reads_promise {
+            true => format!(
+                "COALESCE((SELECT ledger FROM promise WHERE close_time_ms >= {since_ms}), 0)"
+            ),
+            false => "0".into(),
+        };
+        // With `||`, PostgreSQL would parse a function for each number.
+        let begin = format!("{begin}; SELECT concat(ledger, ' ', {promised}) FROM posted_head");
         let (session, found) = Session::open(pool, &begin, time_limit).await?;
         let read = |found: String| {
             let (ledger, promised) = found.split_once(' ')?;

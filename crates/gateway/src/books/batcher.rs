@@ -1,11 +1,16 @@
 //! Group commit, and the same for reads: all who ask while one statement runs share the next.
 
+use std::time::Duration;
+
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
 
 use crate::database;
 use crate::error::{ApiError, Reply};
 
 const MOST_AT_ONCE: usize = 4_096;
+/// Batches begin this far apart, since a transaction costs as much as a hundred rows. A lone request waits for nothing.
+const GAP: Duration = Duration::from_millis(8);
 
 /// Each in the queue has a caller that waits, which bounds it.
 pub struct Batcher<T, R>(mpsc::UnboundedSender<(T, oneshot::Sender<Reply<R>>)>);
@@ -20,6 +25,7 @@ impl<T: Send + 'static, R: Send + 'static> Batcher<T, R> {
         tokio::spawn(async move {
             let mut group = Vec::new();
             while queue.recv_many(&mut group, MOST_AT_ONCE).await > 0 {
+                let gap = sleep(GAP);
                 let waiting = group.drain(..).filter(|(_, reply)| !reply.is_closed());
                 let (items, replies): (Vec<_>, Vec<_>) = waiting.unzip();
                 let replies = replies.into_iter();
@@ -29,6 +35,7 @@ impl<T: Send + 'static, R: Send + 'static> Batcher<T, R> {
                         .for_each(|(to, it)| _ = to.send(Ok(it))),
                     Err(error) => replies.for_each(|to| _ = to.send(Err(error.clone()))),
                 }
+                gap.await;
             }
         });
         Batcher(sender)

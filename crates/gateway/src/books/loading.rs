@@ -55,13 +55,8 @@ pub async fn fetch(session: &mut Session, wanted: &[Wanted]) -> Result<Vec<Found
     for part in wanted.chunks(ROWS_IN_A_STATEMENT) {
         let (mut sql, mut params) = (format!("SELECT '{HEAD}', body FROM {HEAD}"), Vec::new());
         for rows in part.chunk_by(|left, right| left.0 == right.0) {
-            let ids = Vec::from_iter(rows.iter().map(|(_, id)| id));
-            params.push(Param::Text(serde_json::to_string(&ids)?));
-            let (table, place) = (rows[0].0, params.len());
-            let is_listed = session.either(
-                format!("= ANY (ARRAY (SELECT json_array_elements_text(${place}::json)))"),
-                format!("IN (SELECT value FROM json_each(${place}))"),
-            );
+            params.push(Param::Texts(rows.iter().map(|it| it.1.clone()).collect()));
+            let (table, is_listed) = (rows[0].0, session.is_among(params.len()));
             sql += &format!(" UNION ALL SELECT '{table}', body FROM {table} WHERE id {is_listed}");
         }
         let rows: Vec<Found> = session.query(&sql, params).await?;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::IgnoredAny;
+use serde_json::Value;
 use sqlx::postgres::PgRow;
 use sqlx::sqlite::SqliteRow;
 use sqlx::{AssertSqlSafe, Connection, FromRow, PgConnection, SqliteConnection};
@@ -46,6 +47,9 @@ pub type Pool = Either<Arc<link::Pool<PgConnection>>, Arc<link::Pool<SqliteConne
 pub enum Param {
     Integer(u64),
     Text(String),
+    /// These two are for [`Session::is_among`].
+    Integers(Vec<i64>),
+    Texts(Vec<String>),
 }
 
 impl From<u64> for Param {
@@ -65,6 +69,18 @@ pub struct Session {
     time_limit: Duration,
     /// If each statement commits by itself, what begins the next one's transaction.
     pub(super) begin_again: Option<String>,
+}
+
+impl Link<PgConnection> {
+    fn list<T>(&self, values: Vec<T>) -> Vec<T> {
+        values
+    }
+}
+
+impl Link<SqliteConnection> {
+    fn list(&self, values: Vec<impl Into<Value>>) -> String {
+        Value::from(values).to_string()
+    }
 }
 
 /// Awaits `$step` on `$link` for as long as its server may still answer.
@@ -121,6 +137,15 @@ impl Session {
             Either::Postgres(_) => postgres,
             Either::Sqlite(_) => sqlite,
         }
+    }
+
+    /// SQL that follows a column, for whether it is in the list that is the parameter with that `number`.
+    pub fn is_among(&self, number: usize) -> String {
+        // The subquery hides the list from the planner, which would weigh each value, or make a join of it.
+        self.either(
+            format!("= ANY (COALESCE((SELECT ${number})))"),
+            format!("IN (SELECT value FROM json_each(${number}))"),
+        )
     }
 
     /// SQL for the exact sum of `amount` over the rows that meet `condition`, however large. It is read as an `i128`.
@@ -191,6 +216,8 @@ impl Session {
                 query = match param {
                     Param::Integer(number) => query.bind(signed(number)?),
                     Param::Text(text) => query.bind(text),
+                    Param::Integers(list) => query.bind(link.list(list)),
+                    Param::Texts(list) => query.bind(link.list(list)),
                 };
             }
             if let Some(begin) = &self.begin_again {
@@ -277,16 +304,14 @@ impl Session {
         keys: Vec<impl Serialize>,
         tail: &str,
     ) -> Result<Vec<T>> {
-        let rows = Vec::from_iter(keys.into_iter().map(|key| BTreeMap::from([(column, key)])));
-        // As a join, PostgreSQL would read all of a queue for each key, whenever its statistics say that the queue is empty.
-        let keys = self.either(
-            "= ANY (ARRAY (SELECT * FROM keys))",
-            "IN (SELECT * FROM keys)",
-        );
-        let sql = format!(
-            ", keys AS (SELECT {column} FROM given) {head} FROM {table} WHERE {column} {keys} {tail}"
-        );
-        self.query_given(table, &rows, &sql, vec![]).await
+        let keys = match serde_json::to_value(keys)? {
+            keys if keys[0].is_number() => Param::Integers(serde_json::from_value(keys)?),
+            keys if keys.get(0).is_some() => Param::Texts(serde_json::from_value(keys)?),
+            _ => return Ok(Vec::new()),
+        };
+        let is_given = self.is_among(1);
+        let sql = format!("{head} FROM {table} WHERE {column} {is_given} {tail}");
+        self.query(&sql, vec![keys]).await
     }
 
     /// The rows with any of `keys`.
