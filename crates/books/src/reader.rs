@@ -69,6 +69,9 @@ pub(crate) struct Appended {
 }
 
 impl Reader {
+    /// The filter goes by this much of an address. A stranger's begins like one of 90 million once in 3 million times.
+    pub const PREFIX_BYTES: usize = 6;
+
     /// `keys` are those of all seeds at hand. With more than `room` addresses, more of other firms' payments get through.
     pub fn new(network: Hash, account: PublicKey, keys: Vec<ViewKey>, room: usize) -> Reader {
         Reader {
@@ -91,13 +94,23 @@ impl Reader {
         self.known += u64::from(row.serial == self.known);
     }
 
+    /// The same for the beginnings of the addresses with consecutive serials from `first` on, in any order.
+    pub fn learn_prefixes(&mut self, first: u64, prefixes: &[[u8; Reader::PREFIX_BYTES]]) {
+        for prefix in prefixes {
+            self.addresses.insert(&prefix[..]);
+        }
+        if first == self.known {
+            self.known += prefixes.len() as u64;
+        }
+    }
+
     /// For a reader that has itself read every ledger up to `head`, and so has met every address in its record.
     pub fn has_read_all(&mut self, head: &Head) {
         self.known = head.addresses;
     }
 
     fn watch(&mut self, address: &PublicKey) {
-        self.addresses.insert(&address.0);
+        self.addresses.insert(&address.0[..Reader::PREFIX_BYTES]);
     }
 
     /// `ledger` must be proved, and its body checked.
@@ -152,7 +165,9 @@ impl Reader {
     }
 
     fn paid<'a>(&self, payment: PaymentView<'a>, first_output: u64) -> Option<Fact<'a>> {
-        let may_be_ours = |key: PublicKey| key == self.account || self.addresses.contains(&key.0);
+        let may_be_ours = |key: PublicKey| {
+            key == self.account || self.addresses.contains(&key.0[..Reader::PREFIX_BYTES])
+        };
         let changes_supply =
             payment.supply_changes().len() > 0 && payment.account() == Some(self.account);
         let may_matter = changes_supply

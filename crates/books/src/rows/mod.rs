@@ -5,6 +5,7 @@
 mod head;
 mod history;
 mod intents;
+mod narrow;
 mod payouts;
 mod tables;
 

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::{AssetId, Hash, PublicKey};
 
+use super::narrow;
 use crate::records::{
     Answer, BaseName, Cancellation, Claim, Controls, Deal, Deposit, Profile, Progress, Received,
     Refusal, Review, Setting, SettingName, TreasuryOrder,
@@ -46,17 +47,23 @@ pub struct Balance {
     pub customer: Text,
     pub asset: AssetId,
     /// It is negative only after an alarm.
+    #[borsh(serialize_with = "narrow::write", deserialize_with = "narrow::read")]
     pub amount: i128,
     /// What the base gave it. Entries since then make up the rest.
     pub carried: u64,
     /// The part that open transfers would pay.
+    #[borsh(serialize_with = "narrow::write", deserialize_with = "narrow::read")]
     pub held: i128,
     /// The part that holds have reserved.
+    #[borsh(serialize_with = "narrow::write", deserialize_with = "narrow::read")]
     pub on_hold: i128,
     /// The part that is still in outputs.
+    #[borsh(serialize_with = "narrow::write", deserialize_with = "narrow::read")]
     pub unswept: i128,
     /// The part that came in credits which have not been allowed, and of that, the part that is being screened.
+    #[borsh(serialize_with = "narrow::write", deserialize_with = "narrow::read")]
     pub under_review: i128,
+    #[borsh(serialize_with = "narrow::write", deserialize_with = "narrow::read")]
     pub screening: i128,
     /// The customer's addresses that the asset's issuer has frozen. With any, it can spend nothing.
     pub frozen: BTreeSet<PublicKey>,
@@ -80,6 +87,7 @@ impl Deposits {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Spent {
     day: u64,
+    #[borsh(serialize_with = "narrow::write", deserialize_with = "narrow::read")]
     amount: i128,
 }
 

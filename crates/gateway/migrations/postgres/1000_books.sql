@@ -19,6 +19,8 @@ CREATE TABLE posted_addresses (
     id TEXT COLLATE "C" PRIMARY KEY, body TEXT NOT NULL,
     serial BIGINT NOT NULL UNIQUE, customer TEXT COLLATE "C" NOT NULL, seed BIGINT NOT NULL
 );
+-- The first 6 bytes of each of 1,024 addresses from that serial on, in base64 and in no order.
+CREATE TABLE posted_address_blocks (serial BIGINT PRIMARY KEY, prefixes TEXT NOT NULL);
 -- The id is the customer's, a space and the asset. Spare room in each page lets an update leave the index alone.
 CREATE TABLE posted_balances (
     id TEXT COLLATE "C" PRIMARY KEY, body TEXT NOT NULL,

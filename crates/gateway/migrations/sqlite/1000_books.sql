@@ -13,6 +13,7 @@ CREATE TABLE posted_addresses (
     id TEXT PRIMARY KEY, body TEXT NOT NULL,
     serial INTEGER NOT NULL UNIQUE, customer TEXT NOT NULL, seed INTEGER NOT NULL
 ) STRICT;
+CREATE TABLE posted_address_blocks (serial INTEGER PRIMARY KEY, prefixes TEXT NOT NULL) STRICT;
 CREATE TABLE posted_balances (
     id TEXT PRIMARY KEY, body TEXT NOT NULL,
     customer TEXT NOT NULL, asset INTEGER NOT NULL, amount TEXT NOT NULL, held TEXT NOT NULL

@@ -3,8 +3,8 @@
 use trellis_books::rows::{Counterparty, Entry};
 use trellis_books::{Posted, Text};
 
-use super::tables::{ROWS_IN_A_STATEMENT, encode};
-use crate::database::{Columns, Result, Session};
+use super::tables::{ROWS_IN_A_STATEMENT, Write, encode};
+use crate::database::Columns;
 use crate::model::name_of;
 
 /// Its columns `counterparty` and `firm`.
@@ -35,13 +35,15 @@ fn add_entry(row: &mut Columns, entry: &Entry) {
         .optional_text("details", entry.details);
 }
 
-pub async fn write(session: &mut Session, posted: &Posted) -> Result<()> {
-    for part in posted.entries.chunks(ROWS_IN_A_STATEMENT) {
+pub fn prepare(posted: &Posted, send: &impl Fn(Write)) {
+    let insert = |table, rows, conflict: &str| send(Write::Insert(table, rows, conflict.into()));
+    // In the order of their index, whose pages are then still in the processor's cache.
+    let mut by_customer = Vec::from_iter(&posted.entries);
+    by_customer.sort_by_key(|it| &it.customer);
+    for part in by_customer.chunks(ROWS_IN_A_STATEMENT) {
         let mut entries = Columns::default();
         part.iter().for_each(|it| add_entry(entries.row(), it));
-        session
-            .upsert_columns("posted_entries", entries, "")
-            .await?;
+        insert("posted_entries", entries, "");
     }
     let [mut events, mut days, mut alarms] = [(); 3].map(|()| Columns::default());
     for it in &posted.events {
@@ -66,7 +68,7 @@ pub async fn write(session: &mut Session, posted: &Posted) -> Result<()> {
             .text("body", encode(it));
     }
     let later = "ON CONFLICT (day, asset) DO UPDATE SET closing = excluded.closing";
-    session.upsert_columns("posted_events", events, "").await?;
-    session.upsert_columns("posted_days", days, later).await?;
-    session.upsert_columns("posted_alarms", alarms, "").await
+    insert("posted_events", events, "");
+    insert("posted_days", days, later);
+    insert("posted_alarms", alarms, "");
 }

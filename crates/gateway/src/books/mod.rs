@@ -4,6 +4,7 @@
 //! takes a few statements for each table, however many payments there are.
 
 mod absence;
+mod addresses;
 mod alarms;
 mod audit;
 mod audit_chain;

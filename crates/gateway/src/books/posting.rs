@@ -3,22 +3,17 @@
 use std::sync::Arc;
 
 use tokio::task::block_in_place;
-use trellis_books::rows::{Address, Head};
-use trellis_books::{Reader, Stop};
+use trellis_books::Stop;
+use trellis_books::rows::Head;
 use trellis_ledger::Ledger;
 
-use super::memory::Sieve;
-use super::tables::decode;
 use super::{Books, Trust};
-use crate::database::{DatabaseError, Result};
+use crate::database::Result;
 
 /// Posting waits while this much is not saved (backpressure). A million deposits take 1 GB.
 const MOST_UNSAVED_ROWS: usize = 1 << 20;
 const MOST_UNSAVED_ANSWERS: usize = 1 << 17;
 const MOST_UNSAVED_LEDGERS: u64 = 4_096;
-/// The filter of addresses takes 1.4 MB for this many.
-const LEAST_ROOM: u64 = 1 << 20;
-const ADDRESSES_IN_A_PAGE: u64 = 50_000;
 
 impl Books {
     /// Posts those of the consecutive, proven `ledgers` that the books lack. Another gateway may have saved some, the database
@@ -66,49 +61,5 @@ impl Books {
                 }
             }
         }
-    }
-
-    /// The next page of the customers' addresses, from the serial `first` on. There must be one.
-    pub(crate) async fn addresses_from(&self, first: u64) -> Result<Vec<Address>> {
-        let sql = "SELECT body FROM posted_addresses WHERE serial >= $1 ORDER BY serial LIMIT $2";
-        let mut session = self.database.even_if_behind().read().await?;
-        let bodies: Vec<(String,)> = session
-            .query(sql, vec![first.into(), ADDRESSES_IN_A_PAGE.into()])
-            .await?;
-        let page: Vec<Address> = bodies
-            .iter()
-            .map(|(body,)| decode(body))
-            .collect::<Result<_>>()?;
-        match page.first() {
-            Some(address) if address.serial == first => Ok(page),
-            _ => Err(DatabaseError::Unexpected(format!(
-                "no address with the serial {first}"
-            ))),
-        }
-    }
-
-    async fn learn_addresses<'a>(
-        &self,
-        sieve: &'a mut Option<Sieve>,
-        addresses: u64,
-    ) -> Result<&'a mut Reader> {
-        let seeds = self.seeds.all().len();
-        sieve.take_if(|it| it.room < addresses || it.seeds < seeds);
-        let Sieve { reader, .. } = sieve.get_or_insert_with(|| {
-            let room = (2 * addresses).max(LEAST_ROOM);
-            let keys = self.seeds.account_keys().into_iter().map(|it| it.view);
-            let reader = Reader::new(self.network, self.address, keys.collect(), room as usize);
-            Sieve {
-                reader,
-                room,
-                seeds,
-            }
-        });
-        while reader.known() < addresses {
-            self.saved().await;
-            let page = self.addresses_from(reader.known()).await?;
-            page.iter().for_each(|address| reader.learn(address));
-        }
-        Ok(reader)
     }
 }

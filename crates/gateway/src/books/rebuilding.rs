@@ -51,6 +51,7 @@ impl Books {
                 "DELETE FROM posted_entries WHERE ledger >= {base_ledger} AND (ledger > {base_ledger} OR kind = 'suspense')"
             ),
             format!("DELETE FROM posted_days WHERE day >= {first_day}"),
+            "DELETE FROM posted_address_blocks".into(),
             "DELETE FROM posted_events".into(),
             "DELETE FROM posted_alarms".into(),
             "DELETE FROM posted_head".into(),

@@ -5,6 +5,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::mpsc;
+use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::{Instant, sleep};
 use trellis_books::rows::Head;
 
@@ -12,7 +14,7 @@ use super::memory::Progress;
 use super::tables::{decode, encode};
 use super::working::{Unsaved, WorkingSet};
 use super::{details, history, tables};
-use crate::database::{Database, Result, Session};
+use crate::database::{Database, DatabaseError, Result, Session};
 
 /// A transaction takes no more ledgers once it has this many rows, which is about half a second's work.
 const MOST_ROWS: usize = 50_000;
@@ -65,25 +67,27 @@ impl Saver {
         let Some((step, ledgers)) = taken.await else {
             return Ok(None);
         };
-        let Some(unsaved) = ledgers.into_iter().reduce(Unsaved::then) else {
+        let Some(unsaved) = block_in_place(|| ledgers.into_iter().reduce(Unsaved::then)) else {
             return Ok(Some((step, head.into())));
         };
+        let (saved, unsaved) = ((unsaved.step, unsaved.head.clone()), Arc::new(unsaved));
         self.write(&mut session, &unsaved).await?;
+        spawn_blocking(move || drop(unsaved));
         session.commit().await?;
-        Ok(Some((unsaved.step, unsaved.head)))
+        Ok(Some(saved))
     }
 
-    async fn write(&self, session: &mut Session, unsaved: &Unsaved) -> Result<()> {
+    async fn write(&self, session: &mut Session, unsaved: &Arc<Unsaved>) -> Result<()> {
         let Unsaved {
             head,
             changes,
             posted,
             trust,
             ..
-        } = unsaved;
+        } = &**unsaved;
         super::erasures::begin(session, &posted.erased).await?;
-        tables::write(session, changes).await?;
-        history::write(session, posted).await?;
+        write_rows(session, unsaved.clone()).await?;
+        tables::follow(session, changes).await?;
         super::remittances::follow(session, posted, &self.firm).await?;
         details::erase(session, &posted.erased).await?;
         if let Some(trust) = trust {
@@ -97,6 +101,22 @@ impl Saver {
             .execute("UPDATE posted_head SET ledger = $1, body = $2", params)
             .await
     }
+}
+
+/// Another thread encodes each statement while the database runs the one before.
+async fn write_rows(session: &mut Session, unsaved: Arc<Unsaved>) -> Result<()> {
+    let (sender, mut writes) = mpsc::unbounded_channel();
+    let encoding = spawn_blocking(move || {
+        let send = |write| _ = sender.send(write);
+        tables::prepare(&unsaved.changes, &send);
+        history::prepare(&unsaved.posted, &send);
+    });
+    while let Some(write) = writes.recv().await {
+        write.run(session).await?;
+    }
+    let cut_short =
+        |failure| DatabaseError::Unexpected(format!("a save that was cut short: {failure}"));
+    encoding.await.map_err(cut_short)
 }
 
 /// Excludes other transactions that save, until this one ends.

@@ -54,8 +54,31 @@ macro_rules! on_each_table {
 }
 pub(super) use on_each_table;
 
-pub async fn write(session: &mut Session, tables: &Tables) -> Result<()> {
-    on_each_table!(tables, table => write_table(session, table).await?);
+/// One statement of a save.
+pub enum Write {
+    /// With its table and its `ON CONFLICT` clause.
+    Insert(&'static str, Columns, String),
+    Delete(Key, Vec<String>),
+}
+
+impl Write {
+    pub async fn run(self, session: &mut Session) -> Result<()> {
+        match self {
+            Write::Insert(table, rows, conflict) => {
+                session.upsert_columns(table, rows, &conflict).await
+            }
+            Write::Delete(key, ids) => session.delete(key, ids).await,
+        }
+    }
+}
+
+pub fn prepare(tables: &Tables, send: &impl Fn(Write)) {
+    on_each_table!(tables, table => prepare_table(table, send));
+}
+
+/// Brings up to date what depends on those rows, once they are written.
+pub async fn follow(session: &mut Session, tables: &Tables) -> Result<()> {
+    super::addresses::close_blocks(session, &tables.addresses).await?;
     details::follow_profiles(session, &tables.customers).await?;
     queue_reviews(session, &tables.reviews).await
 }
@@ -112,7 +135,7 @@ pub async fn setting(session: &mut Session, name: SettingName) -> Result<Option<
     Ok(found.map(|it| it.setting))
 }
 
-async fn write_table<R: Stored>(session: &mut Session, table: &Table<R>) -> Result<()> {
+fn prepare_table<R: Stored>(table: &Table<R>, send: &impl Fn(Write)) {
     let (mut new, mut changed, mut deleted) = (Vec::new(), Vec::new(), Vec::new());
     for change in table.changes() {
         match change.row {
@@ -137,13 +160,12 @@ async fn write_table<R: Stored>(session: &mut Session, table: &Table<R>) -> Resu
                         .text("body", encode(row)),
                 );
             }
-            session.upsert_columns(R::TABLE, columns, &conflict).await?;
+            send(Write::Insert(R::TABLE, columns, conflict.clone()));
         }
     }
     for part in deleted.chunks(ROWS_IN_A_STATEMENT) {
-        session.delete(by_id::<R>(), part.iter().collect()).await?;
+        send(Write::Delete(by_id::<R>(), part.into()));
     }
-    Ok(())
 }
 
 impl Stored for Customer {

@@ -501,6 +501,21 @@ async fn a_reader_of_phone_numbers_learns_of_unsaved_customers_and_of_lost_detai
     }
 }
 
+/// In tests a block has two addresses, so four of these five come from blocks, and their own rows are not read.
+async fn a_start_learns_addresses_from_their_blocks(mut it: Stage) {
+    let customers = ["ann", "bob", "cat", "dee", "eve"];
+    for customer in &customers[1..] {
+        it.change(Change::from(NORTH.profile(customer))).await;
+    }
+    let hide = "UPDATE posted_addresses SET serial = -1 - serial WHERE serial < 4";
+    let mut session = it.books.database.write().await.unwrap();
+    session.execute(hide, vec![]).await.unwrap();
+    it.books = open(&it.net, &it.location, NORTH).await.unwrap();
+    let addresses = customers.map(|it| NORTH.customer(it).public());
+    it.accept(&[it.net.deposit(&addresses, usd(5))]).await;
+    assert_eq!(it.model.balance("dee", USD).amount, 5);
+}
+
 async fn the_books_of_another_account_do_not_open(it: Stage) {
     assert!(open(&it.net, &it.location, EAST).await.is_err());
 }
@@ -548,5 +563,6 @@ on_both_databases!(
     books_on_a_chain_that_was_given_up_stop_and_list_what_is_lost_once_rebuilt,
     ledgers_that_wait_to_be_saved_are_decided_from_and_saved_as_one,
     a_reader_of_phone_numbers_learns_of_unsaved_customers_and_of_lost_details,
+    a_start_learns_addresses_from_their_blocks,
     the_books_of_another_account_do_not_open
 );
