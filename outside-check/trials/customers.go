@@ -158,3 +158,35 @@ func aSponsoredFirmIsWoundUp(t *trial) {
 	other.awaitLedger(t.advance(b, 2))
 	other.requireBalance("juan", "USD", 300_00, "after the wind-up")
 }
+
+// A payout moves nothing while it is unsound or lacks its approval, also in books that never saw it ordered.
+func aPayoutWaitsForASecondToken(t *trial) {
+	a, b, _, _ := t.begin()
+	g := t.gateway(a, url(a), "[compliance]\napproval_above = { USD = '50' }\n")
+	staff := &gateway{url: g.url, allToken: g.token("staff", "review")}
+	g.open()
+	g.funded("acme", b)
+	g.create("ann", object{})
+	restore := g.takeImage()
+	payout := func(second, amount string) object {
+		return object{"from": "acme", "asset": "USD", "rows": []object{{"to": "ann", "amount": "10"}, {"to": second, "amount": amount}}}
+	}
+	for code, body := range map[string]object{"bad_request": payout("ann", "1,5"), "unknown_customer": payout("nobody", "1"), "insufficient_funds": payout("ann", "91")} {
+		r := g.insist("POST /v1/payouts#"+code, body)
+		require(r.Code == code, "an unsound payout got %v, and not %s", r, code)
+	}
+	path := "/v1/payouts/" + g.insist("POST /v1/payouts#wages", payout("ann", "45")).ID
+	for range 2 {
+		r := g.insist("POST /v1/payouts#wages", payout("ann", "45"))
+		require(r.Status == "awaiting_approval", "a large payout is %v", r)
+		for _, action := range []string{"/approve", "/pause", "/resume", "/retry"} {
+			g.call("POST "+path+action, object{})
+		}
+		g.awaitLedger(t.advance(b, 10))
+		g.requireBalance("acme", "USD", 100_00, "before the approval")
+		restore()
+	}
+	staged(isOK(staff.insist("POST "+path+"/approve", object{})), "the approval failed")
+	await("the payout was completed", func() reply { return g.call("POST /v1/payouts#wages", payout("ann", "45")) }, func(r reply) bool { return r.Status == "completed" })
+	g.requireBalance("ann", "USD", 55_00, "after the approval")
+}

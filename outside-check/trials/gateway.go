@@ -13,7 +13,7 @@ import (
 	"trellis/outside-check/protocol"
 )
 
-var scopes = []string{"read", "customers", "pay", "desk", "office", "review", "issuer", "erase", "metrics"}
+var scopes = []string{"read", "customers", "pay", "desk", "office", "review", "issuer", "erase", "metrics", "treasury"}
 
 // A gateway has its books in SQLite.
 type gateway struct {
@@ -49,6 +49,11 @@ func partnership(own, partner *node, url string) string {
 	}
 	return fmt.Sprintf("[remittances]\nlisten = %q\ncertificate_file = 'certificate.json'\n[remittances.partners]\n%q = [%q]\n",
 		beside(own.API, 2001), partner.Firm, url)
+}
+
+// withSetting adds a line under [remittances] to a partnership.
+func withSetting(partnership, line string) string {
+	return strings.Replace(partnership, "[remittances.partners]", line+"\n[remittances.partners]", 1)
 }
 
 func (g *gateway) command(verb string, arguments ...string) []string {

@@ -212,16 +212,23 @@ func scopesAndPartnersAreEnforced(t *trial) {
 		"payment-requests": object{"to": "1", "amount": "1", "asset": "USD"}, "pay": object{"from": "1", "qr": "1", "amount": "1", "asset": "USD"},
 		"holds": order("1", public(thief), "1"), "capture": object{}, "void": object{}, "cancel": object{}, "orders": object{"orders": []object{}},
 		"erasure": object{}, "approve": object{}, "reject": object{}, "pause": object{}, "resume": object{}, "retry": object{},
-		"controls": object{"blocked": false, "daily_limits": object{}}, "1": object{}, "KES": object{"rate": "1"}}
+		"controls": object{"blocked": false, "daily_limits": object{}}, "1": object{}, "KES": object{"rate": "1"}, "complete": object{"note": "1"}, "USD": object{"below": "1"}}
 	for _, o := range operations(sender.url) {
-		o.path = strings.NewReplacer("/days/1", "/days/2027-01-01", "/rates/1/1", "/rates/USD/KES").Replace(o.path)
+		o.path = strings.NewReplacer("/days/1", "/days/2027-01-01", "/rates/1/1", "/rates/USD/KES", "/thresholds/1/1", "/thresholds/1/USD").Replace(o.path)
 		if o.path == "/ready" {
 			continue
 		}
 		scope := regexp.MustCompile("Scope: `(\\w+)`").FindStringSubmatch(o.description)
 		require(scope != nil, "%s %s names no scope", o.method, o.path)
+		body := bodies[path.Base(o.path)]
+		switch o.path { // These end as other routes do.
+		case "/v1/treasury/orders":
+			body = object{"kind": "funding", "issuer": "b", "customer": "1", "amount": "1", "asset": "USD", "bank_reference": "1"}
+		case "/v1/treasury/orders/1/reject":
+			body = bodies["complete"]
+		}
 		for token, status := range map[string]int{"": 401, "guess": 401, lacking[scope[1]]: 403} {
-			r := ask(o.method, sender.url+o.path+queries[path.Base(o.path)], bodies[path.Base(o.path)], append(bearer(token), "Idempotency-Key", "scopes")...)
+			r := ask(o.method, sender.url+o.path+queries[path.Base(o.path)], body, append(bearer(token), "Idempotency-Key", "scopes")...)
 			require(r.HTTP == status, "%s %s without the scope %s got %v", o.method, o.path, scope[1], r)
 		}
 	}

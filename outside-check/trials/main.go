@@ -35,6 +35,8 @@ type entry struct {
 var entries = []entry{
 	{"gateway-liar", aGatewayBelievesOnlySeals, false},
 	{"gateway-stall", aGatewayTakesOnNothingInAStall, false},
+	{"gateway-treasury", treasuryOrdersArePaidOnce, false},
+	{"gateway-reload", aReloadRevokesAndDropsNothing, false},
 	{"gateway-image", aRestoredImagePaysNoKeyAgain, false},
 	{"gateway-copy", aRunningCopyPaysNoKeyAgain, false},
 	{"gateway-stale-refund", aCopyThatLagsDeniesNoRemittance, false},
@@ -69,6 +71,9 @@ var entries = []entry{
 	{"gateway-hold", heldMoneyStaysPut, false},
 	{"gateway-receipt", aReceiptProvesOnePayment, false},
 	{"gateway-wind-up", aSponsoredFirmIsWoundUp, false},
+	{"gateway-numbers", moneyFollowsANumberAtOnce, false},
+	{"gateway-price", anOldPriceEndsWithItsChange, false},
+	{"gateway-approval", aPayoutWaitsForASecondToken, false},
 	{"partner-recall", restoredBooksTakeNoPartnersWord, false},
 	{"partner-desk", aLyingDeskTakesNoMoney, false},
 	{"partner-sender", aLyingSenderGetsOnlyWhatWasAgreed, false},

@@ -44,8 +44,7 @@ func (t *trial) withPartner(l layout, answer func(c *partner, kind string, reque
 	server := httptest.NewServer(c.Handler(c.hear))
 	t.undo = append(t.undo, func() { server.CloseClientConnections(); server.Listener.Close() })
 	settings := func(own, other *node, line string) string {
-		text := strings.Replace(partnership(own, other, ""), "[remittances.partners]", line+"\n[remittances.partners]", 1)
-		return text + fmt.Sprintf("c = [%q]\n", server.URL)
+		return withSetting(partnership(own, other, ""), line) + fmt.Sprintf("c = [%q]\n", server.URL)
 	}
 	na, nb := t.Nodes[0], t.Nodes[1]
 	a, b = t.gateway(na, url(na), settings(na, nb, "default_desk = 'b'")), t.gateway(nb, url(nb), settings(nb, na, "desk_customer = 'desk'"))

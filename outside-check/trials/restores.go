@@ -24,9 +24,21 @@ func (g *gateway) takeImage() (restore func()) {
 
 // clone starts a copy of the gateway of node `of`, with books of its own. It listens beside another node.
 func (g *gateway) clone(of, at *node, follows string) *gateway {
-	g.takeImage()
-	clone := &gateway{t: g.t, firm: g.firm, folder: g.folder + "-image", config: g.folder + "-image/gateway.toml", url: "http://" + beside(at.API, 2000), allToken: g.allToken}
-	moved := strings.NewReplacer(beside(of.API, 2000), beside(at.API, 2000), beside(of.API, 2001), beside(at.API, 2001), url(of), follows)
+	return g.copyWith(of, at, url(of), follows)
+}
+
+// twin starts a second gateway on the same books.
+func (g *gateway) twin(of, at *node) *gateway {
+	return g.copyWith(of, at, url(of), url(at), `"books.sqlite"`, fmt.Sprintf("%q", g.folder+"/books.sqlite"))
+}
+
+// copyWith takes pairs of old and new text for the copy's gateway.toml.
+func (g *gateway) copyWith(of, at *node, edits ...string) *gateway {
+	g.kill()
+	replace(g.folder+"-copy", g.folder)
+	g.open()
+	clone := &gateway{t: g.t, firm: g.firm, folder: g.folder + "-copy", config: g.folder + "-copy/gateway.toml", url: "http://" + beside(at.API, 2000), allToken: g.allToken}
+	moved := strings.NewReplacer(append(edits, beside(of.API, 2000), beside(at.API, 2000), beside(of.API, 2001), beside(at.API, 2001))...)
 	must(os.WriteFile(clone.config, []byte(moved.Replace(string(value(os.ReadFile(clone.config))))), 0o600))
 	g.t.undo = append(g.t.undo, clone.kill)
 	clone.open()

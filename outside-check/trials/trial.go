@@ -192,8 +192,9 @@ type reply struct {
 	Slot                                                                struct {
 		Override uint64 `json:"override_amnesia_from"`
 	}
-	Balances, Entries []reply
-	Ivms101           any
+	Balances, Entries, Orders, Payees []reply
+	PayeeToken                        string `json:"payee_token"`
+	Ivms101                           any
 }
 
 func (r reply) String() string { return fmt.Sprintf("%d %.400s", r.HTTP, r.Body) }
