@@ -87,6 +87,7 @@ impl Saver {
         } = &**unsaved;
         super::erasures::begin(session, &posted.erased).await?;
         write_rows(session, unsaved.clone()).await?;
+        super::addresses::close_blocks(session, &changes.addresses).await?;
         tables::follow(session, changes).await?;
         super::remittances::follow(session, posted, &self.firm).await?;
         details::erase(session, &posted.erased).await?;

@@ -78,7 +78,6 @@ pub fn prepare(tables: &Tables, send: &impl Fn(Write)) {
 
 /// Brings up to date what depends on those rows, once they are written.
 pub async fn follow(session: &mut Session, tables: &Tables) -> Result<()> {
-    super::addresses::close_blocks(session, &tables.addresses).await?;
     details::follow_profiles(session, &tables.customers).await?;
     queue_reviews(session, &tables.reviews).await
 }
