@@ -12,6 +12,7 @@ import { parseArgs } from "node:util";
 
 import { gatherPayouts, runPayouts } from "./campaign_payouts.js";
 import { addMerchants, runSales } from "./campaign_merchants.js";
+import { gatherTokens, payByTokens } from "./campaign_tokens.js";
 import { check, summarize } from "./check.js";
 import { RATES, gatherEvidence, isFinal } from "./evidence.js";
 import { startPair } from "./failover.js";
@@ -39,7 +40,8 @@ function seeded(seed) {
   return Object.assign(random, { pick: (items) => items[Math.floor(random() * items.length)] });
 }
 
-const phoneOf = (firm, number) => `+${firm.name.length}${firm.name.charCodeAt(0)}${String(number).padStart(7, "0")}`;
+const prefixOf = (name) => `+${name.length}${name.charCodeAt(0)}`;
+const phoneOf = (firm, number) => `${prefixOf(firm.name)}${String(number).padStart(7, "0")}`;
 
 /** Three firms with two gateways each. With `sqlite`, one firm's share a file instead of a server. Each firm's first
  * node can be made to lie, and each deals with a fourth firm that always does. With `holds`, all but the desk's screen their payments. */
@@ -49,7 +51,7 @@ export async function setUp(site, { customers, sqlite, holds, freezes, ledgerMs,
   await partner.setUp(site, network);
   const firm = async (name) => {
     const database = sqlite && name === "east" ? sqliteFile(site, name) : await startPair(site, `${name}-postgres`);
-    const remittances = `default_desk = "${DESK}"\n${name === DESK ? 'desk_customer = "desk"' : ""}`;
+    const remittances = `default_desk = "${DESK}"\nphone_prefixes = ["${prefixOf(name)}"]\n${name === DESK ? 'desk_customer = "desk"' : ""}`;
     const ownFirst = network.nodes.toSorted((left, right) => (right.firm === name) - (left.firm === name));
     const liar = await LyingNode.before(site, ownFirst[0]);
     const nodes = [liar.url, ...ownFirst.map(({ api }) => api)];
@@ -61,6 +63,7 @@ export async function setUp(site, { customers, sqlite, holds, freezes, ledgerMs,
   const desk = firms.at(-1);
   await desk.addCustomer("desk", {}, { USD: "1000000000", KES: "100000000000" });
   for (const [pair, rate] of Object.entries(RATES)) await desk.call("PUT", `/v1/rates/${pair}`, { rate });
+  world.tokens = await gatherTokens(world);
   if (freezes) await prepareFreezes(firms);
   return world;
 }
@@ -233,6 +236,7 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
   const reseeding = freezes && injectSeeds(world.firms, seeded(seed + 6), (1_000 * count) / perSecond);
   const paying = runPayouts(world, seeded(seed + 8), () => isOver, 1_000 + count);
   paying.catch(() => {});
+  const finding = payByTokens(world.tokens, seeded(seed + 10), () => isOver, start);
   for (const [number, remittance] of planned.entries()) {
     // Each restore must have keys to forget, however long those before it take. So two seconds' worth are kept back for each.
     while (count - number <= 2 * perSecond * backupsToCome) await sleep(5);
@@ -243,7 +247,7 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
     if (number % 2) track(pay(world, senderOf(remittance), { from, to, amount: (number / 100).toFixed(2), asset, reference: `invoice ${number}` }, { copies, gateway }));
   }
   isOver = true;
-  const [setbacks, tries] = await Promise.all([restoring, freezing, reseeding, chaos, lying]);
+  const [setbacks, tries] = await Promise.all([restoring, freezing, reseeding, chaos, lying, finding]);
   await Promise.all(underWay);
   const payouts = await paying;
   const sales = await selling;

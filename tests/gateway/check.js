@@ -67,7 +67,7 @@ function checkAnswers(evidence, require) {
     for (const other of others) require(isSame(other, answer), "final answers differ", `${key} in ${Object.keys(answer).filter((field) => !isDeepStrictEqual(other[field], answer[field]))}`);
     require(heard.every((other) => other.status !== "pending" || other.ledger_payment === answer.ledger_payment), "decided twice", key);
     // A transfer is initiated before the payee's firm hears of it, so it can lapse before that firm has refused it.
-    const lapsedFirst = answer.status === "expired" && ["closed", "nobody"].includes(request.to);
+    const lapsedFirst = answer.status === "expired" && (["closed", "nobody"].includes(request.to) || mustFail === "payee_changed");
     require(answer.code === mustFail || lapsedFirst || (answer.code === mayFail && !mustFail), "refused wrongly, or not refused", `${key} ${answer.code ?? answer.status}`);
     if (answer.status !== "confirmed") continue;
     const found = applied.get(answer.ledger_payment);
@@ -97,8 +97,11 @@ function checkRemittances(evidence, unexplained, require) {
     require(unitsOf(answer.received_amount) === receivedFor(request), "told another amount", key);
   }
   const valid = evidence.remittances.filter(({ mustFail, isTrap, isRow }) => !mustFail && !isTrap && !isRow);
-  const through = valid.filter((remittance) => paid.has(remittance)).length;
-  require(through >= LEAST_CONFIRMED * valid.length, "too few went through", `${through} of ${valid.length}`);
+  for (const byToken of [false, true]) {
+    const group = valid.filter(({ request }) => "payee_token" in request === byToken);
+    const through = group.filter((remittance) => paid.has(remittance)).length;
+    require(through >= LEAST_CONFIRMED * group.length, "too few went through", `${through} of ${group.length}`);
+  }
   return paid;
 }
 

@@ -18,5 +18,6 @@ test("restores among kills and lies change no answer, pay no key twice and repor
   context.diagnostic(JSON.stringify(summarize(record)));
   assert.ok(record.setbacks.every(({ keys }) => keys > 0), "each restore forgot some keys");
   for (const outcome of ["request paid", "hold captured", "payment already_paid", "refund wrong_amount"]) assert.ok(summarize(record).sales[outcome], `some ${outcome}`);
+  assert.ok(summarize(record).outcomes.payee_changed, "some tokens were stale");
   assert.deepEqual(check(await gatherEvidence(world, record)).slice(0, 20), []);
 });

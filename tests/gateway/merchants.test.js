@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { SCREENS, isFitForAll, launchBrowser, openOffice, rows } from "./browser.js";
 import { Firm } from "./firms.js";
@@ -217,6 +218,17 @@ test("a partner that offers too little is declined, and one that never pays only
   assert.equal(outcome(await pay(east, cheap)), "confirmed");
   assert.equal((await told(north, "payment_request.paid", cheap)).payment.firm, "east");
   assert.equal((await offer(cheap)).Err.code, "already_paid");
+});
+
+test("another firm's request that has just expired, or is about to, is refused at the first try", async () => {
+  const { north, east } = firms;
+  for (const lateMs of [-20, 50, 500]) {
+    await transfer(north, "ann", "ann", "1");
+    const { qr, amount, asset, expires_ms } = await ask(north, "ann", { expires_in_s: 2 });
+    await sleep(expires_ms + lateMs - Date.now());
+    const { body } = await east.send("POST", "/v1/payment-requests/pay", { from: "ann", qr, amount, asset }, { key: randomHex(8) });
+    assert.deepEqual([body.code, body.unpaid], ["no_longer_open", true]);
+  }
 });
 
 test("holds, captures, requests' payments and refunds all wait for screening or a second approver, and stop at a block", async () => {

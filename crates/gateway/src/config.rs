@@ -19,6 +19,7 @@ use crate::database::location;
 use crate::firm_name;
 use crate::ivms101::Person;
 use crate::model::Amounts;
+use crate::phone_prefix::{MOST_PREFIXES, PhonePrefix};
 
 pub const CERTIFICATE: &str = "certificate.json";
 pub const CONFIG: &str = "gateway.toml";
@@ -112,7 +113,7 @@ pub struct Remittances {
     pub listen: SocketAddr,
     /// The firm's admin key's word that this gateway speaks for it.
     pub certificate_file: PathBuf,
-    /// The firm to ask for quotes, where a request names none.
+    /// The desk for a remittance that names neither a desk nor a quote.
     pub default_desk: Option<String>,
     /// An incoming remittance without one of these is declined. Each is the name of a detail, or `originator` or
     /// `beneficiary`, or an IVMS101 element of either, such as `originator.dateAndPlaceOfBirth`.
@@ -125,8 +126,29 @@ pub struct Remittances {
     /// The firms that this one deals with, and their gateways' URLs.
     #[serde(default)]
     pub partners: BTreeMap<String, Vec<String>>,
+    /// The beginnings of the phone numbers that this firm serves. Partners look up only those here.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub phone_prefixes: Vec<PhonePrefix>,
+    /// By partner, the most that it is believed to serve. Any other is believed if it claims only one country.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub believed_prefixes: BTreeMap<String, Vec<PhonePrefix>>,
     #[serde(default)]
     pub limits: PartnerLimits,
+}
+
+impl Remittances {
+    fn check_prefixes(&self) -> Result<(), SetupError> {
+        let mut bounded = self.believed_prefixes.keys();
+        Err(SetupError::Config(
+            match bounded.find(|it| !self.partners.contains_key(*it)) {
+                Some(firm) => format!("`believed_prefixes` names {firm}, which is no partner"),
+                None if self.phone_prefixes.len() > MOST_PREFIXES => {
+                    format!("`phone_prefixes` has more than {MOST_PREFIXES}; give shorter ones")
+                }
+                None => return Ok(()),
+            },
+        ))
+    }
 }
 
 /// What each partner is allowed.
@@ -139,6 +161,10 @@ pub struct PartnerLimits {
     pub unpaid_payees_per_day: u32,
     /// The same for the rows of its payouts, which count apart.
     pub unpaid_payout_payees_per_day: u32,
+    /// How many phone numbers it may look up in a day for a masked name, whether it pays them or not.
+    pub look_ups_per_day: u32,
+    /// How many more customers' whole names it may learn in a day, whether it pays them or not.
+    pub names_per_day: u32,
 }
 
 impl Default for PartnerLimits {
@@ -147,6 +173,8 @@ impl Default for PartnerLimits {
             requests_per_s: const { NonZeroU32::new(5_000).unwrap() },
             unpaid_payees_per_day: 1_000,
             unpaid_payout_payees_per_day: 10_000,
+            look_ups_per_day: 100_000,
+            names_per_day: 10_000,
         }
     }
 }
@@ -350,6 +378,9 @@ impl Config {
         }
         firm_name::check(&self.firm).or_else(|error| refuse(error.to_string()))?;
         location::check(&self.database)?;
+        self.remittances
+            .iter()
+            .try_for_each(Remittances::check_prefixes)?;
         let mut names = BTreeSet::new();
         if let Some(Token { name, .. }) = self.tokens.iter().find(|it| !names.insert(&it.name)) {
             return refuse(format!("two tokens are called {name}; rename one"));

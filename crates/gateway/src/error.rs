@@ -42,6 +42,8 @@ pub enum ErrorCode {
     /// The firm is not among this gateway's partners.
     UnknownFirm,
     UnknownPayee,
+    /// The phone number no longer belongs to the person that the `payee_token` stands for.
+    PayeeChanged,
     InsufficientFunds,
     /// Only for a key that was refused before the firm had an account: the amount needed too many outputs.
     TooFragmented,
@@ -98,7 +100,7 @@ impl ErrorCode {
             MethodNotAllowed => 405,
             KeyReused | StaleKey | PhoneTaken | FundsInUse | Held | AlreadyDecided => 409,
             Frozen | NotIssuer | Blocked | OverLimit | AlreadyRefunded => 422,
-            AlreadyPaid | NoLongerOpen | WrongAmount => 422,
+            AlreadyPaid | NoLongerOpen | WrongAmount | PayeeChanged => 422,
             UnknownCustomer | UnknownFirm | UnknownPayee | InsufficientFunds | TooFragmented
             | BelowLeastAmount | Declined | NoQuote | RateTooLow | QuoteExpired | QuoteUsed => 422,
             TooManyLookUps => 429,
@@ -160,6 +162,7 @@ reasons! {
     UnknownCustomer: "there is no customer with an id or a phone number that the request names",
     UnknownFirm: "that firm is not among this gateway's partners",
     UnknownPayee: "the payee's firm has no such customer",
+    PayeeChanged: "the payee_token is not that of whoever has this number now; look the number up again",
     NotFound: "no customer has received a remittance with that reference",
     InsufficientFunds: "the payer has less than that amount to spend",
     TooFragmented: "the amount needed more outputs than one payment could spend",

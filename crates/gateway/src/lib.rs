@@ -15,12 +15,13 @@
 //! | `submitter` | Sends appends and sweeps to nodes |
 //! | `follower` | Reads ledgers, checks their seals, and posts them to the books |
 //! | `sweeper` | Moves deposits from customers' addresses into the account |
-//! | `remittances` | Prices a remittance or a refund, offers it to its partners, and cancels it if they do not take it |
+//! | `remittances` | Finds payees and quotes. Prices a remittance or a refund, offers it to its partners, and cancels it if they do not take it |
 //! | `payouts` | Reads a payout's rows, and sends each as a payment or a remittance |
 //! | `partners` | Asks other firms' gateways, and checks who answers |
 //! | `partner_api` | Answers them, as a payee's firm and as an exchange desk |
 //! | `ivms101` | Describes a remittance's sender and payee, in the travel rule's standard form |
 //! | `typed` | Reads phone numbers, searches and names as people type them |
+//! | `phone_prefix` | Reads the beginnings of phone numbers, by which firms say whom they serve |
 //! | `sheet` | Reads CSV as spreadsheets save it, and makes text safe for them |
 //! | `camt053` | Writes a customer's statement as an ISO 20022 message |
 //! | `webhooks` | Delivers events, and asks the screening service |
@@ -65,6 +66,7 @@ mod orders;
 mod partner_api;
 mod partners;
 mod payouts;
+mod phone_prefix;
 mod policy;
 mod rebuild;
 mod receipts;

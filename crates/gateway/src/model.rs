@@ -3,6 +3,7 @@
 //! Amounts are decimal strings such as `"12.50"`, beside their asset's code. Times are milliseconds since 1970.
 
 mod compliance;
+mod directory;
 mod fields;
 mod merchants;
 mod payout_rows;
@@ -20,6 +21,7 @@ use trellis_ledger::Hash;
 use utoipa::ToSchema;
 
 pub use self::compliance::*;
+pub use self::directory::*;
 pub use self::merchants::*;
 pub use self::payout_rows::*;
 pub use self::payouts::*;
@@ -67,6 +69,13 @@ pub struct Customer {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schema(required = false)]
     pub details_lost: bool,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct CustomerPage {
+    pub customers: Vec<Customer>,
+    /// The `cursor` of the next page, if there is one.
+    pub next: Option<String>,
 }
 
 #[derive(Debug, Serialize, ToSchema)]
@@ -188,6 +197,8 @@ pub struct RemittanceRequest {
     pub firm: String,
     /// The payee's id or phone number at that firm.
     pub to: String,
+    /// From `/v1/payees/{phone}`, for this `firm` and the number in `to`. If that is no longer the same person's, the remittance gets `payee_changed`.
+    pub payee_token: Option<PayeeToken>,
     /// What the sender pays.
     pub amount: String,
     pub asset: String,
@@ -348,6 +359,7 @@ pub struct QuoteRequest {
     pub received_amount: Option<String>,
     pub asset: String,
     pub payee_asset: String,
+    /// Without it, all the desks are asked, and the best quote is given.
     pub desk: Option<String>,
 }
 
@@ -380,14 +392,6 @@ pub struct RateRequest {
     /// nothing for a new pair of assets.
     #[schema(example = "1.50")]
     pub fee: Option<String>,
-}
-
-#[derive(Debug, Serialize, ToSchema)]
-pub struct Rate {
-    pub buys: String,
-    pub sells: String,
-    pub rate: String,
-    pub fee: String,
 }
 
 #[derive(Debug, Serialize, ToSchema)]
@@ -568,6 +572,13 @@ pub fn is_address(text: &str) -> bool {
         .is_some_and(|start| start.eq_ignore_ascii_case("trl1"))
 }
 
+pub fn check_phone(text: &str) -> Result<(), ApiError> {
+    let why = || format!("{text:?} is no phone number, which is + and 7 to 15 digits");
+    is_phone(text)
+        .then_some(())
+        .ok_or_else(|| ErrorCode::BadRequest.because(why()))
+}
+
 pub fn check_id_or_phone(text: &str) -> Result<(), ApiError> {
     if is_phone(text) {
         Ok(())
@@ -623,13 +634,10 @@ pub fn check_details(details: &Details) -> Result<(), ApiError> {
 
 impl CustomerDetails {
     pub fn check(&self) -> Result<(), ApiError> {
-        if let Some(Some(phone)) = &self.phone
-            && !is_phone(phone)
-        {
-            return Err(ErrorCode::BadRequest.because(format!(
-                "{phone:?} is no phone number, which is + and 7 to 15 digits"
-            )));
-        }
+        self.phone
+            .iter()
+            .flatten()
+            .try_for_each(|it| check_phone(it))?;
         let mut names = self.name.iter().flatten();
         names.try_for_each(|name| check_length("a name", name, MAX_NAME_CHARS))
     }

@@ -32,7 +32,7 @@ use crate::payouts::Payouts;
 use crate::policy::InForce;
 use crate::receipts::Receipts;
 use crate::reload::Reloader;
-use crate::remittances::{Counterparts, KnownPrices, Remittances, keep_details};
+use crate::remittances::{Claims, Counterparts, KnownPrices, Remittances, keep_details};
 use crate::reviewer::Reviewer;
 use crate::rotation::Rotation;
 use crate::seeds::Seeds;
@@ -215,7 +215,11 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         let prices = Arc::<KnownPrices>::default();
         tasks.spawn(prices.clone().follow(partners.clone()));
         tasks.spawn(desk.clone().show_prices());
-        counterparts = Some(Counterparts::new(part, partners, payees, desk, prices));
+        let claims = Claims::new(part);
+        tasks.spawn(claims.clone().follow(partners.clone()));
+        counterparts = Some(Counterparts::new(
+            part, partners, payees, desk, prices, claims,
+        ));
     }
     let remittances = Remittances::new(
         books,

@@ -78,6 +78,22 @@ pub fn names_agree(one: &str, other: &str) -> bool {
     !one.is_empty() && !other.is_empty() && (overlap || one.concat() == other.concat())
 }
 
+/// Enough for someone who knows the name to recognize it: `Wanjiru Kamau` becomes `Wa*** K***`. It shows no word's length, no
+/// middle name, and never more than half of a word.
+pub fn masked(name: &str) -> String {
+    let mut words = name
+        .split(is_blank)
+        .filter(|it| it.contains(char::is_alphanumeric));
+    let start = |(word, most): (&str, usize)| {
+        let letters = Vec::from_iter(word.nfc().filter(|it| it.is_alphanumeric()));
+        String::from_iter(&letters[..most.min(letters.len() / 2)]) + "***"
+    };
+    let shown = [words.next().or(Some("")), words.next_back()]
+        .into_iter()
+        .flatten();
+    Vec::from_iter(shown.zip([2, 1]).map(start)).join(" ")
+}
+
 fn words(name: &str) -> Vec<String> {
     let is_accent = |letter| matches!(letter, '\u{300}'..='\u{36f}' | '\'' | '\u{2019}');
     let plain = String::from_iter(name.nfkd().filter(|letter| !is_accent(*letter))).to_uppercase();
@@ -104,6 +120,21 @@ mod tests {
             "+12025550101.0",
         ] {
             assert_eq!(phone_number(text), None, "{text}");
+        }
+    }
+
+    #[test]
+    fn a_masked_name_shows_at_most_three_letters_and_no_whole_word() {
+        for (name, shown) in [
+            ("Wanjiru Kamau", "Wa*** K***"),
+            ("Maria Elena Lopez-Diaz", "Ma*** L***"),
+            ("E\u{301}mile \u{202e}Zola", "Ém*** Z***"),
+            ("Li Na", "L*** N***"),
+            ("王 小明", "*** 小***"),
+            ("王小明", "王***"),
+            ("-", "***"),
+        ] {
+            assert_eq!(masked(name), shown);
         }
     }
 

@@ -73,6 +73,7 @@ pub enum Reason {
     RefusedInReview,
     NotAsReviewed,
     RefundedOnlyWhole,
+    PayeeChanged,
 }
 
 /// What becomes of a transfer's key if the same append's cancellation ends it. It may have settled first, so this record

@@ -49,6 +49,8 @@ const CUSTOMERS: [Customer; 3] = [
         funds: Some(["13000000", "KES"]),
     },
 ];
+/// Of the first two.
+const PHONE_PREFIXES: [&str; 2] = ["+1", "+254"];
 const DESK: usize = 2;
 /// 129.25, in billionths.
 const SHILLINGS_A_DOLLAR: u64 = 129_250_000_000;
@@ -88,6 +90,13 @@ pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
                 default_desk: Some(firms[DESK][0].firm.clone()),
                 required_details: vec!["originator".into()],
                 limits: Default::default(),
+                phone_prefixes: Vec::from_iter(
+                    PHONE_PREFIXES
+                        .get(place)
+                        .map(|it| it.to_string().try_into())
+                        .transpose()?,
+                ),
+                believed_prefixes: BTreeMap::new(),
                 desk_customer: (place == DESK).then(|| CUSTOMERS[DESK].id.into()),
                 reserve_customer: (place == DESK).then(|| "reserve".into()),
                 partners: partners.clone(),

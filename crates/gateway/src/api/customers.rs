@@ -3,15 +3,16 @@
 use axum::Json;
 use utoipa_axum::routes;
 
-use super::extract::{Caller, InPath};
+use super::extract::{Caller, InPath, InQuery, Page};
 use super::state::{Reply, Routes, Shared, find};
 use crate::config::Scope;
 use crate::http::InBody;
-use crate::model::{Customer, CustomerDetails};
+use crate::model::{Customer, CustomerDetails, CustomerPage};
 
 pub fn routes() -> Routes {
     Routes::new()
         .routes(routes!(put_customer, get_customer))
+        .routes(routes!(list_customers))
         .routes(routes!(erase_customer))
 }
 
@@ -49,6 +50,23 @@ pub async fn get_customer(
 ) -> Reply<Customer> {
     caller.needs(Scope::Read)?;
     Ok(Json(find(&api, &name).await?))
+}
+
+/// All customers
+///
+/// Scope: `read`.
+#[utoipa::path(get, path = "/v1/customers", tag = "customers", params(Page),
+    responses((status = 200, description = "In the order of their ids", body = CustomerPage)))]
+pub async fn list_customers(
+    api: Shared,
+    caller: Caller,
+    InQuery(page): InQuery<Page>,
+) -> Reply<CustomerPage> {
+    caller.needs(Scope::Read)?;
+    let found = api
+        .books
+        .list_customers(page.cursor.as_deref(), page.limit());
+    found.await.map(Json)
 }
 
 /// `{}`. An erasure cannot be narrowed, so any field is refused.

@@ -43,6 +43,7 @@ fn frame(
         ("webhooks", "Webhooks"),
         ("reviews", "Reviews"),
         ("customers", "Customers"),
+        ("directory", "Directory"),
         ("audit", "Audit log"),
     ];
     let title = pages

@@ -7,6 +7,8 @@ mod bulk;
 mod compliance;
 mod customer_pages;
 mod customers;
+mod directory;
+mod directory_pages;
 mod entry_pages;
 mod events;
 mod extract;
@@ -85,6 +87,7 @@ fn documented() -> Routes {
         .merge(records::routes())
         .merge(office::routes())
         .merge(remittances::routes())
+        .merge(directory::routes())
         .merge(operations::routes())
 }
 
@@ -107,6 +110,7 @@ impl Api {
             .merge(review_pages::routes())
             .merge(record_pages::routes())
             .merge(payout_pages::routes())
+            .merge(directory_pages::routes())
             .merge(merchant_pages::routes())
             .merge(treasury_pages::routes())
             .fallback(async || {

@@ -20,6 +20,12 @@ impl Books {
             Err(error) if error.code == ErrorCode::NotFound => {}
             found => return found,
         }
+        self.await_the_present().await?;
+        find().await
+    }
+
+    /// Returns once the books have a ledger that closed since it was called. It wakes a resting network.
+    pub async fn await_the_present(&self) -> Reply<()> {
         let (asked_ms, mut postings) = (now_ms(), self.postings());
         self.progress.ledger_wanted.notify_one();
         let posted = postings.wait_for(|head| head.close_time_ms >= asked_ms);
@@ -29,7 +35,7 @@ impl Books {
         {
             return Err(DatabaseError::Behind.into());
         }
-        find().await
+        Ok(())
     }
 
     pub(crate) async fn until_a_ledger_is_wanted(&self) {

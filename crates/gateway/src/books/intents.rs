@@ -1,5 +1,7 @@
 //! Payment requests and holds, as the API shows and lists them.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use trellis_books::rows::{Incoming, Intended, IntentState};
@@ -10,12 +12,16 @@ use super::Books;
 use super::paging::Conditions;
 use super::references::{reference_column, reference_text};
 use super::tables::{Stored, decode};
+use crate::clock::now_ms;
 use crate::database::{Columns, Result};
 use crate::error::Reply;
 use crate::model::{
     Day, Hold, HoldStatus, IntentKind, PaidBy, Qr, RequestToPay, RequestToPayStatus,
     ScannedRequest, incoming_id, name_of,
 };
+
+/// About how long an authorization takes to reach a ledger.
+const SETTLING_TIME: Duration = Duration::from_millis(700);
 
 /// A payment request must meet all that is given.
 #[derive(Deserialize, IntoParams)]
@@ -118,6 +124,18 @@ impl Books {
             (found.await?.filter(|it| kind_of(it) == kind)).ok_or_else(|| kind.unknown())
         };
         self.find_in_the_present(find).await
+    }
+
+    /// If a payment request is at its end by the clock, this waits until the books show it as past that. On a resting network
+    /// they are seconds behind, so the writer would authorize a payment that can never settle, and the payer would hear nothing.
+    pub async fn see_out_request(&self, id: Id) -> Reply<()> {
+        let expires_ms = self.intent(IntentKind::Request, id).await?.expires_ms();
+        let left = Duration::from_millis(expires_ms.saturating_sub(now_ms()));
+        if left < SETTLING_TIME && self.postings().borrow().close_time_ms < expires_ms {
+            tokio::time::sleep(left).await;
+            self.await_the_present().await?;
+        }
+        Ok(())
     }
 
     /// Up to `most` that are open, and have expired by that close time.

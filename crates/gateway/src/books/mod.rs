@@ -10,6 +10,7 @@ mod audit;
 mod audit_chain;
 mod backlog;
 mod batcher;
+mod customer_list;
 mod customers;
 mod deposits;
 mod details;
@@ -72,8 +73,8 @@ pub use self::payments::payee_in;
 pub use self::rebuilding::Lost;
 pub use self::refusals::{RefusalFilter, RefusalPage};
 pub use self::remittances::{
-    Asker, Described, Disclosure, Inquiries, Inquiry, Offered, Offers, Price, Recall, Recalled,
-    Sought, Tariff,
+    Asker, Described, Disclosure, Draw, Inquiries, Inquiry, Offered, Offers, Price, Ration, Recall,
+    Recalled, Sought, Tariff, Told,
 };
 pub use self::reports::ByAsset;
 pub use self::review_queue::{LONGEST_PAUSE_MS, ReviewWork};

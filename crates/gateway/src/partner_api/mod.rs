@@ -4,6 +4,8 @@ mod allowance;
 mod authorizer;
 mod beneficiaries;
 mod desk;
+mod guesses;
+mod naming;
 mod payee;
 mod price_board;
 mod refunds;
@@ -122,6 +124,7 @@ impl PartnerServer {
         match serde_json::from_str(message).map_err(|error| ErrorCode::BadRequest.because(error))? {
             Message::Hello => Ok(json!(self.greeting)),
             Message::Prices { since } => Ok(json!(self.authorizer.desk.prices(since).await)),
+            Message::Prefixes => Ok(json!(self.authorizer.payees.naming.prefixes)),
             Message::Ask(questions) => Ok(json!(answer_all(questions).await?)),
             Message::Private(text) => {
                 let unreadable = |error: Unreadable| ErrorCode::BadRequest.because(error);
@@ -162,6 +165,9 @@ impl PartnerServer {
         let Authorizer { payees, desk, .. } = &self.authorizer;
         Ok(match question {
             Question::LookUp { payee } => json!(payees.look_up(firm, &payee).await?),
+            Question::Find { phone, sender } => {
+                json!(payees.naming.find(firm, &phone, sender).await?)
+            }
             Question::Scan(request) => json!(payees.scan(firm, Id(request)).await?),
             Question::Reserve => json!(self.treasury.reserve()?),
             Question::Treasury(notice) => json!(self.treasury.hear(firm, &notice).await?),

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use trellis_books::Id;
 use trellis_books::records::{Credit, Source};
 
+use super::naming::{Naming, WITHHELD};
 use super::refunds::Refunds;
 use crate::books::{Asker, Books, Disclosure, Inquiries, Inquiry, show_customer};
 use crate::clock::now_ms;
@@ -15,8 +16,8 @@ use crate::config::Remittances;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::ivms101::Person;
 use crate::model::{
-    Customer, IntentKind, Particulars, Payee, RemittanceProposal, ScannedRequest, Verdict,
-    id_or_phone, is_phone, to_text,
+    Customer, IntentKind, Particulars, Payee, PayeeToken, RemittanceProposal, ScannedRequest,
+    Verdict, id_or_phone, is_phone, to_text,
 };
 
 use crate::partners::{Announcement, Partners, Path};
@@ -28,6 +29,7 @@ pub struct Payees {
     inquiries: BTreeMap<String, Inquiries>,
     webhooks: Option<Arc<Webhooks>>,
     refunds: Refunds,
+    pub(super) naming: Naming,
     /// The last minute in which it warned of a partner that asks about too many.
     warned: AtomicU64,
 }
@@ -61,6 +63,7 @@ impl Payees {
                 partners,
                 default_desk: settings.default_desk.clone(),
             },
+            naming: Naming::new(books, settings),
             warned: AtomicU64::new(0),
         }
     }
@@ -70,7 +73,12 @@ impl Payees {
     }
 
     pub(super) async fn look_up(&self, firm: &str, payee: &str) -> Reply<Payee> {
-        let (Customer { name, .. }, _) = self.find(firm, payee, Asker::default()).await?;
+        let (Customer { id, name, .. }, _) = self.find(firm, payee, None, Asker::default()).await?;
+        if name.is_some() && !self.naming.may_name(firm, &id).await? {
+            return Err(ErrorCode::TooManyLookUps.because(
+                "this firm has been told too many names today; use /v1/payees, or ask it to raise names_per_day",
+            ));
+        }
         Ok(Payee { name })
     }
 
@@ -124,6 +132,10 @@ impl Payees {
                 .read(&announcement.payee)
                 .map_err(as_unknown_payee)?;
             request = Some(id);
+            self.books
+                .see_out_request(id)
+                .await
+                .map_err(as_unknown_payee)?;
             (
                 Source::Remittance { senders_id },
                 (self.payee_of(firm, id).await?, Disclosure::Now),
@@ -136,13 +148,26 @@ impl Payees {
             };
             (
                 Source::Remittance { senders_id },
-                self.find(firm, &announcement.payee, asker).await?,
+                self.find(
+                    firm,
+                    &announcement.payee,
+                    announcement.payee_token.as_ref(),
+                    asker,
+                )
+                .await?,
             )
         };
         let pseudonym = self.books.keys().pseudonym(firm, &customer.id);
-        let known = Person::of_customer(&pseudonym, customer.name.as_deref());
-        let particulars = announcement.particulars(known.clone());
+        let mut known = Person::of_customer(&pseudonym, customer.name.as_deref());
+        let mut particulars = announcement.particulars(known.clone());
         if !announcement.is_refund {
+            if let Some((name, named)) = customer
+                .name
+                .as_ref()
+                .zip(announcement.beneficiary.as_ref())
+            {
+                self.naming.admit_guess(firm, &customer.id, name, named)?;
+            }
             check_beneficiary(announcement, &customer, known.is_some())?;
             let proposal = || {
                 json!(RemittanceProposal {
@@ -157,6 +182,13 @@ impl Payees {
             };
             self.check_welcome(announcement, &reference.to_string(), proposal)
                 .await?;
+        }
+        // A refund's payee has named itself to that firm, and so has whoever hands out a request.
+        let would_be_news =
+            !announcement.is_refund && request.is_none() && announcement.beneficiary.is_none();
+        if would_be_news && known.is_some() && !self.naming.may_name(firm, &customer.id).await? {
+            known = Person::of_customer(&pseudonym, Some(WITHHELD));
+            particulars = announcement.particulars(known.clone());
         }
         Ok(Welcome {
             credit: Credit {
@@ -203,12 +235,21 @@ impl Payees {
         }
     }
 
-    async fn find(&self, firm: &str, payee: &str, asker: Asker) -> Reply<(Customer, Disclosure)> {
+    async fn find(
+        &self,
+        firm: &str,
+        payee: &str,
+        token: Option<&PayeeToken>,
+        asker: Asker,
+    ) -> Reply<(Customer, Disclosure)> {
         let unlisted = || {
             ErrorCode::UnknownFirm.because(format!("{firm:?} is not among this gateway's partners"))
         };
         let inquiries = self.inquiries.get(firm).ok_or_else(unlisted)?;
         let known = self.books.known(&id_or_phone(payee)?).await?;
+        if let Some(token) = token {
+            self.naming.check_token(firm, payee, &known, token)?;
+        }
         let inquiry = Inquiry {
             payee: payee.into(),
             customer: known.row.as_ref().map(|row| row.profile.id.to_string()),
@@ -218,7 +259,11 @@ impl Payees {
             true => "unpaid_payout_payees_per_day",
             false => "unpaid_payees_per_day",
         };
-        let disclosure = inquiries.record(inquiry, asker).await?;
+        let disclosure = match inquiries.record(inquiry, asker).await? {
+            // The look-up that gave the token has been counted, and has shown that this is a customer.
+            Disclosure::Refused if token.is_some() => Disclosure::OncePaid,
+            disclosure => disclosure,
+        };
         if disclosure == Disclosure::Later {
             return Err(ErrorCode::TryLater.because("this firm has too many offers under way"));
         } else if disclosure == Disclosure::Refused {

@@ -1,6 +1,6 @@
 //! Asking other firms' gateways. Each question joins the next message to its firm, and its answer is checked against it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use trellis_ledger::PublicKey;
 
 use super::identity::Identity;
 use super::link::{Json, Link, as_ours, unavailable};
-use super::messages::{HOLDING_TIME, MOST_QUESTIONS, Question};
+use super::messages::{HOLDING_TIME, MOST_QUESTIONS, Match, Question};
 use super::offer::{Acceptance, Beneficiary, Offer};
 use super::quote::{DeskQuote, PriceList, Wanted};
 use super::treasury::{TreasuryNotice, TreasuryReport};
@@ -21,7 +21,8 @@ use crate::books::{Books, Recalled, Sought};
 use crate::error::{ApiError, ErrorCode};
 use crate::http::REPLY_TIME;
 use crate::ivms101::Person;
-use crate::model::{Payee, ScannedRequest, check_id, to_text};
+use crate::model::{Payee, ScannedRequest, check_id, check_text, to_text};
+use crate::phone_prefix::PhonePrefix;
 
 /// Encrypted, in base64 and with its envelope, that much still fits in a request.
 const MESSAGE_BYTES: usize = 23 << 10;
@@ -125,6 +126,24 @@ impl Partners {
     pub async fn look_up(&self, firm: &str, payee: &str) -> Reply<Payee> {
         let payee = payee.into();
         self.ask(firm, &Question::LookUp { payee }).await
+    }
+
+    pub async fn prefixes(&self, firm: &str) -> Reply<BTreeSet<PhonePrefix>> {
+        self.partner(firm)?.link.prefixes().await
+    }
+
+    pub async fn find(
+        &self,
+        firm: &str,
+        phone: &str,
+        sender: Option<String>,
+    ) -> Reply<Option<Match>> {
+        let phone = phone.into();
+        let found: Option<Match> = self.ask(firm, &Question::Find { phone, sender }).await?;
+        if let Some(name) = found.as_ref().and_then(|it| it.masked_name.as_ref()) {
+            check_text("a name", name).map_err(|error| unavailable(firm, &error.message))?;
+        }
+        Ok(found)
     }
 
     pub async fn scan(&self, firm: &str, request: Id) -> Reply<ScannedRequest> {

@@ -1,5 +1,6 @@
 //! One message to one partner. A reply counts only if that firm signed it for this message.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -18,6 +19,7 @@ use crate::books::Books;
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode};
 use crate::firm_name::sponsor_of;
+use crate::phone_prefix::PhonePrefix;
 
 /// A gateway that leaves a request unanswered for this long may have hung, so later ones go to its twin first.
 const SLOW_TIME: Duration = Duration::from_secs(1);
@@ -125,6 +127,10 @@ impl Link {
             .exchange(&Message::Prices { since }, HOLDING_TIME)
             .await?
             .0)
+    }
+
+    pub async fn prefixes(&self) -> Reply<BTreeSet<PhonePrefix>> {
+        Ok(self.exchange(&Message::Prefixes, Duration::ZERO).await?.0)
     }
 
     /// The partner may hold the message for as long as `holding`.
@@ -254,12 +260,12 @@ impl Link {
 /// A partner may give only the final answers that are its to give. It cannot say that our customer has no money.
 pub(super) fn as_ours(firm: &str, error: &ApiError) -> ApiError {
     use ErrorCode::{
-        AlreadyPaid, Declined, NoLongerOpen, NoQuote, QuoteExpired, QuoteUsed, TooManyLookUps,
-        UnknownPayee, WrongAmount,
+        AlreadyPaid, Declined, NoLongerOpen, NoQuote, PayeeChanged, QuoteExpired, QuoteUsed,
+        TooManyLookUps, UnknownPayee, WrongAmount,
     };
     match error.code {
         UnknownPayee | Declined | NoQuote | QuoteExpired | QuoteUsed | AlreadyPaid
-        | NoLongerOpen | WrongAmount | TooManyLookUps => {
+        | NoLongerOpen | WrongAmount | TooManyLookUps | PayeeChanged => {
             error.code.because(format!("{firm}: {error}"))
         }
         _ => unavailable(firm, &error.message),

@@ -9,6 +9,7 @@ use super::privacy::EncryptionKey;
 use super::quote::Wanted;
 use super::treasury::TreasuryNotice;
 use crate::books::Sought;
+use crate::model::PayeeToken;
 
 pub const PATH: &str = "/partner/v1";
 /// A header with the sender's signed [`Message::Hello`]. A gateway reads little from strangers, and this shows whose a new
@@ -33,6 +34,8 @@ pub enum Message<Q = Question> {
     /// Gets a `PriceList`, as soon as a price has changed after the ledger `since`, or else after the [`HOLDING_TIME`].
     /// A firm that runs no desk gives null at once.
     Prices { since: u64 },
+    /// Gets the list of the phone prefixes that the firm serves.
+    Prefixes,
     /// Gets an answer to each, in order.
     Ask(Vec<Q>),
     /// The same, with the questions and the answers encrypted. See [`super::privacy`].
@@ -44,6 +47,11 @@ pub enum Message<Q = Question> {
 pub enum Question {
     /// Gets a `Payee`.
     LookUp { payee: String },
+    /// Gets a [`Match`], or null if nobody there has that number. `sender` is the pseudonym of the person who asks.
+    Find {
+        phone: String,
+        sender: Option<String>,
+    },
     /// Gets a `ScannedRequest` for the payment request with this id.
     Scan(#[serde(with = "hex")] [u8; 16]),
     /// Gets a `DeskQuote`.
@@ -66,10 +74,17 @@ pub struct Greeting {
     pub account: AccountTag,
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Match {
+    pub masked_name: Option<String>,
+    pub token: PayeeToken,
+}
+
 impl Question {
     pub(super) fn names_people(&self) -> bool {
         match self {
             Question::LookUp { .. }
+            | Question::Find { .. }
             | Question::Scan(_)
             | Question::Reserve
             | Question::Treasury(_)

@@ -3,6 +3,8 @@
 //! | the sender's gateway | to | which |
 //! | --- | --- | --- |
 //! | keeps a request for prices open | each desk | answers it as soon as a price changes |
+//! | asks every 30 s which phone prefixes it serves | each partner | lists them |
+//! | looks a phone number up | those that serve it | each give a masked name and a token, or nothing |
 //! | initiates a transfer, and at the same moment offers it | the desk, and the payee's firm | each authorize it, or decline |
 //! | asks who the payee is, if it has not been told | the payee's firm | answers once it has been paid |
 //! | cancels the transfer, if one declines or is silent | the ledger | |
@@ -23,7 +25,7 @@ pub use self::client::Partners;
 pub use self::identity::{Certificate, Context, Envelope, Identity};
 pub use self::link::unavailable;
 pub use self::messages::{
-    Greeting, HOLDING_TIME, MOST_PRICES, MOST_QUESTIONS, MOST_SOUGHT, Message, PASS, PATH,
+    Greeting, HOLDING_TIME, MOST_PRICES, MOST_QUESTIONS, MOST_SOUGHT, Match, Message, PASS, PATH,
     Question, RECALLED_BYTES,
 };
 pub use self::offer::{Acceptance, AccountTag, Announcement, Beneficiary, Offer, Path};

@@ -12,7 +12,7 @@ use crate::books::Books;
 use crate::error::ApiError;
 use crate::firm_name::sponsor_of;
 use crate::ivms101::{Ivms101, Person};
-use crate::model::{Details, Particulars, check_details, check_id, check_id_or_phone};
+use crate::model::{Details, Particulars, PayeeToken, check_details, check_id, check_id_or_phone};
 use crate::money::Money;
 
 /// How a firm names its account. The listener works out the address from this and the firm's certified name, so no firm
@@ -78,6 +78,9 @@ pub struct Announcement {
     pub id: [u8; 16],
     /// An id or a phone number. For a refund, it is the payment that it returns.
     pub payee: String,
+    /// The payee must be the person for whom a look-up gave this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payee_token: Option<PayeeToken>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_refund: bool,
     /// `payee` is the id of a payment request.

@@ -3,17 +3,24 @@
 //! A remittance is never answered as `pending`. Until its partners have authorized it, it may be cancelled, and no webhook
 //! would then end the wait of a back end that had been told so.
 
+mod best_quote;
+mod claims;
+mod finding;
 mod keeping;
 mod offering;
+mod polling;
 mod prices;
 mod qr_payments;
 mod requests;
 mod sending;
+mod standing;
 
 use std::sync::Arc;
 
+pub use self::claims::Claims;
 pub use self::keeping::keep_details;
 pub use self::prices::KnownPrices;
+use self::standing::Standing;
 use crate::books::{Books, Described};
 use crate::config;
 use crate::error::{ErrorCode, Reply};
@@ -39,6 +46,8 @@ pub struct Counterparts {
     payees: Arc<Payees>,
     desk: Arc<Desk>,
     prices: Arc<KnownPrices>,
+    claims: Arc<Claims>,
+    standing: Standing,
     default_desk: Option<String>,
 }
 
@@ -49,12 +58,15 @@ impl Counterparts {
         payees: Arc<Payees>,
         desk: Arc<Desk>,
         prices: Arc<KnownPrices>,
+        claims: Arc<Claims>,
     ) -> Counterparts {
         Counterparts {
             partners,
             payees,
             desk,
             prices,
+            claims,
+            standing: Standing::default(),
             default_desk: settings.default_desk.clone(),
         }
     }

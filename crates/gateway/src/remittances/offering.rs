@@ -15,6 +15,7 @@ use trellis_ledger::Hash;
 use trellis_ledger::accounts::Transfer;
 
 use super::Remittances;
+use super::standing::Conduct;
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::http::REPLY_TIME;
@@ -56,6 +57,7 @@ pub struct Plan {
     described: SetOnce<Option<Box<Person>>>,
     /// Set once the request no longer waits for a transfer of this plan to pay.
     abandoned: SetOnce<()>,
+    conduct: Conduct,
 }
 
 #[derive(Clone)]
@@ -71,6 +73,7 @@ impl Plan {
         announcement: Announcement,
         exchange: Option<Exchange>,
     ) -> Plan {
+        let conduct = Conduct::under(exchange.as_ref().and_then(|it| it.quote.as_ref()));
         Plan {
             firm: firm.into(),
             path,
@@ -81,6 +84,7 @@ impl Plan {
             objection: Mutex::default(),
             described: SetOnce::new(),
             abandoned: SetOnce::new(),
+            conduct,
         }
     }
 
@@ -122,6 +126,9 @@ impl Remittances {
         let outcome = self.place_and_offer(it, placement, plan).await;
         if !matches!(&outcome, Ok(Some(answered)) if plan.has_paid(answered)) {
             let _ = plan.abandoned.set(());
+            if let Some(others) = &self.counterparts {
+                others.standing.note_failure(&plan.conduct, &plan.firm);
+            }
         }
         outcome
     }
@@ -266,8 +273,13 @@ impl Remittances {
                 announcement: (firm == plan.firm).then(|| plan.announcement.clone()),
             };
             let partners = &self.counterparts(firm).map_err(Objection::Other)?.partners;
-            self.heed(plan, reference, firm, partners.offer(firm, offer).await)
-                .await
+            self.heed(
+                plan,
+                reference,
+                firm,
+                plan.conduct.watch(firm, partners.offer(firm, offer)).await,
+            )
+            .await
         };
         tokio::try_join!(to(Some(&plan.firm)), to(desk.filter(|it| *it != plan.firm))).map(drop)
     }

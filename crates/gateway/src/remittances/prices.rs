@@ -40,6 +40,11 @@ impl KnownPrices {
         self.0.read().get(desk)?.tariff(buys, sells)
     }
 
+    /// `None` unless that firm runs a desk, and answers.
+    pub(super) fn of(&self, desk: &str) -> Option<PriceList> {
+        self.0.read().get(desk).cloned()
+    }
+
     pub async fn follow(self: Arc<Self>, partners: Arc<Partners>) -> Infallible {
         let desks = Vec::from_iter(partners.firms().map(|it| self.follow_desk(&partners, it)));
         join_all(desks).await;

@@ -13,7 +13,7 @@ use crate::error::{ErrorCode, Reply};
 use crate::ivms101::Person;
 use crate::model::{
     Payee, Payment, PaymentKind, Quote, QuoteRequest, Rate, RateRequest, RefundRequest,
-    RemittanceRequest, check_details, check_id_or_phone, read_id, to_text,
+    RemittanceRequest, check_details, check_id_or_phone, is_phone, read_id, to_text,
 };
 use crate::money::{Assets, Money};
 use crate::orders::Ordering;
@@ -114,12 +114,15 @@ impl Remittances {
             _ => Err(ErrorCode::BadRequest.because("give either amount or received_amount")),
         };
         let wanted = self.books.with_assets(read).await?;
-        let desk = self.desk(request.desk.as_deref())?;
-        let quote = self
-            .counterparts(desk)?
-            .partners
-            .quote(desk, wanted)
-            .await?;
+        let quote = match &request.desk {
+            Some(desk) => {
+                self.counterparts(desk)?
+                    .partners
+                    .quote(desk, wanted)
+                    .await?
+            }
+            None => self.best_quote(wanted).await?,
+        };
         let (price, received) = (quote.price, quote.received);
         let units = price.units - quote.fee;
         Ok(Quote {
@@ -150,6 +153,10 @@ impl Remittances {
 fn check(request: &RemittanceRequest, to: &Destination, assets: &Assets) -> Reply<Remittance> {
     check_id_or_phone(&request.from)?;
     check_id_or_phone(&request.to)?;
+    if request.payee_token.is_some() && !is_phone(&request.to) {
+        return Err(ErrorCode::BadRequest
+            .because("with a payee_token, `to` must be the phone number that was looked up"));
+    }
     check_details(&request.details)?;
     let (originator, beneficiary) = (&request.originator, &request.beneficiary);
     originator

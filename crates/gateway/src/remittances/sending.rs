@@ -19,8 +19,6 @@ use crate::money::Money;
 use crate::orders::{Cleared, Ordering};
 use crate::partners::{Announcement, DeskQuote, Path, Wanted, unavailable};
 
-/// How long a quote that the gateway fetched by itself must still last when its remittance is placed.
-const LEAST_QUOTE_MS: u64 = 30_000;
 const DESCRIPTION_PAUSE: Duration = Duration::from_millis(25);
 
 /// A request that is well formed.
@@ -187,9 +185,7 @@ impl Remittances {
         order.details = Some(plan.details);
         let expires_ms = plan.quote().map_or(u64::MAX, |it| it.expires_ms);
         // The client never saw that quote, so its expiry must not use up the key.
-        if remittance.quote.is_none()
-            && expires_ms < now_ms() + LEAST_QUOTE_MS.min(self.books.lifetime_ms() / 2)
-        {
+        if remittance.quote.is_none() && expires_ms < now_ms() + self.least_quote_life_ms() {
             return Err(ErrorCode::PartnerUnavailable
                 .because("the partners took too long to agree it; send the same request again"));
         }
@@ -228,6 +224,7 @@ impl Remittances {
             salt: Hash(rand::random()),
             id: key.id.0,
             payee: request.to.clone(),
+            payee_token: request.payee_token.clone(),
             is_refund,
             is_request: request.pays_request.is_some(),
             sender: Some(pseudonym),

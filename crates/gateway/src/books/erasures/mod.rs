@@ -145,6 +145,10 @@ impl Unfinished {
         let sql = "INSERT INTO finished_erasures VALUES ($1, $2) ON CONFLICT DO NOTHING";
         let finished = vec![self.customer.as_str().into(), self.ledger.into()];
         session.execute(sql, finished).await?;
+        let sql = "DELETE FROM told WHERE customer = $1";
+        session
+            .execute(sql, vec![self.customer.as_str().into()])
+            .await?;
         let sql = "DELETE FROM erasures WHERE customer = $1 AND ledger = $2";
         session.execute(sql, params).await
     }

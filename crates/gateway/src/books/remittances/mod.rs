@@ -4,6 +4,7 @@ mod described;
 mod inquiries;
 mod offers;
 mod rates;
+mod rations;
 mod recalls;
 mod refunds;
 
@@ -13,6 +14,7 @@ pub use self::described::Described;
 pub use self::inquiries::{Asker, Disclosure, Inquiries, Inquiry};
 pub use self::offers::{Offered, Offers};
 pub use self::rates::{Price, Tariff};
+pub use self::rations::{Draw, Ration, Told};
 pub use self::recalls::{Lost as Recall, Recalled, Sought, being_recalled};
 use crate::database::{Result, Session};
 

@@ -1,0 +1,175 @@
+//! Daily limits on how many people a partner may learn about, whether it pays them or not.
+//!
+//! A limit that a payment lifts would sell each name for a cent. These limit what a partner is told, and never what it can pay.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use serde_json::json;
+use trellis_books::DAY_MS;
+
+use crate::books::Books;
+use crate::books::batcher::Batcher;
+use crate::clock::now_ms;
+use crate::database::{Database, Result, Session};
+use crate::error::Reply;
+
+/// Stands for the partner as a whole, among its senders.
+const ALL: &str = "";
+
+/// One partner's, of one kind.
+pub struct Ration(Batcher<Draw, bool>);
+
+/// One question about one person.
+pub struct Draw {
+    /// `None` if the answer is that there is no such customer. That counts each time, so the number need not be kept.
+    pub told: Option<Told>,
+    /// A pseudonym of the person on whose behalf the partner asks, by its own word.
+    pub sender: Option<String>,
+}
+
+pub struct Told {
+    /// It is the same whenever the answer is, and a partner may hear the same answer again for nothing.
+    pub id: String,
+    pub customer: String,
+}
+
+#[derive(Clone)]
+struct Keeper {
+    database: Database,
+    firm: String,
+    what: &'static str,
+    per_day: u32,
+}
+
+/// What was used today, by sender.
+#[derive(Default)]
+struct Used {
+    before: HashMap<String, i64>,
+    added: BTreeMap<String, i64>,
+}
+
+impl Used {
+    fn by(&self, sender: &str) -> i64 {
+        self.before.get(sender).unwrap_or(&0) + self.added.get(sender).unwrap_or(&0)
+    }
+
+    /// A sender must leave as much free as it has used, so one who tries every number holds back only itself.
+    fn draw(&mut self, sender: Option<&str>, per_day: u32) -> bool {
+        let free = i64::from(per_day) - self.by(ALL);
+        if sender.map_or(0, |it| self.by(it)) >= free {
+            return false;
+        }
+        for sender in sender.into_iter().chain([ALL]) {
+            *self.added.entry(sender.into()).or_default() += 1;
+        }
+        true
+    }
+}
+
+impl Ration {
+    pub fn new(books: &Books, firm: &str, what: &'static str, per_day: u32) -> Ration {
+        let keeper = Keeper {
+            database: books.database.clone(),
+            firm: firm.into(),
+            what,
+            per_day,
+        };
+        Ration(Batcher::new(move |draws| keeper.clone().decide(draws)))
+    }
+
+    /// Whether the partner may be answered. If so, that has been recorded.
+    pub async fn draw(&self, draw: Draw) -> Reply<bool> {
+        self.0.ask(draw).await
+    }
+}
+
+impl Keeper {
+    /// Twins that answer at the same moment can each give away the last places.
+    async fn decide(self, draws: Vec<Draw>) -> Result<Vec<bool>> {
+        let (day, mut session) = (now_ms() / DAY_MS, self.database.as_saved().read().await?);
+        let mut known = known(&mut session, &draws).await?;
+        let mut used = self.used(&mut session, day, &draws).await?;
+        drop(session);
+        let mut new = Vec::new();
+        let answers = Vec::from_iter(draws.iter().map(|Draw { told, sender }| {
+            let is_known = told.as_ref().is_some_and(|it| known.contains(&it.id));
+            let may_hear = is_known || used.draw(sender.as_deref(), self.per_day);
+            new.extend(
+                told.iter()
+                    .filter(|it| may_hear && known.insert(it.id.clone())),
+            );
+            may_hear
+        }));
+        if !used.added.is_empty() {
+            self.save(day, &used, &new).await?;
+        }
+        Ok(answers)
+    }
+
+    async fn used(&self, session: &mut Session, day: u64, draws: &[Draw]) -> Result<Used> {
+        let senders = draws.iter().filter_map(|it| it.sender.as_deref());
+        let senders = BTreeSet::from_iter(senders.chain([ALL]));
+        let row =
+            |sender| json!({ "firm": self.firm, "what": self.what, "day": day, "sender": sender });
+        let given = Vec::from_iter(senders.into_iter().map(row));
+        let sql = "SELECT kept.sender, kept.used FROM given CROSS JOIN rations AS kept
+            WHERE kept.firm = given.firm AND kept.what = given.what AND kept.day = given.day AND kept.sender = given.sender";
+        let rows: Vec<(String, i64)> = session.query_given("rations", &given, sql, vec![]).await?;
+        Ok(Used {
+            before: rows.into_iter().collect(),
+            added: BTreeMap::new(),
+        })
+    }
+
+    /// The partner's total is written first, so twins take turns and cannot deadlock.
+    async fn save(&self, day: u64, used: &Used, new: &[&Told]) -> Result<()> {
+        let Keeper { firm, what, .. } = self;
+        let counts = Vec::from_iter(used.added.iter().map(|(sender, used)| {
+            json!({ "firm": firm, "what": what, "day": day, "sender": sender, "used": used })
+        }));
+        let told = Vec::from_iter(new.iter().map(|it| {
+            json!({ "id": it.id, "firm": firm, "what": what, "customer": it.customer, "told_ms": now_ms() })
+        }));
+        let add = "ON CONFLICT (firm, what, day, sender) DO UPDATE SET used = rations.used + excluded.used";
+        let mut session = self.database.transaction().await?;
+        session.upsert("rations", &counts, add).await?;
+        session
+            .upsert("told", &told, "ON CONFLICT DO NOTHING")
+            .await?;
+        if used.before.is_empty() {
+            let sql = "DELETE FROM rations WHERE firm = $1 AND what = $2 AND day < $3";
+            let params = vec![firm.as_str().into(), (*what).into(), (day - 1).into()];
+            session.execute(sql, params).await?;
+        }
+        session.commit().await?;
+        if used.by(ALL) == i64::from(self.per_day) {
+            tracing::warn!(
+                firm,
+                what,
+                "a partner has reached its daily limit; see the view `disclosed_names`"
+            );
+        }
+        Ok(())
+    }
+}
+
+async fn known(session: &mut Session, draws: &[Draw]) -> Result<HashSet<String>> {
+    let told = draws.iter().filter_map(|it| it.told.as_ref());
+    let given = Vec::from_iter(told.map(|it| json!({ "id": it.id })));
+    let sql = "SELECT told.id FROM given CROSS JOIN told WHERE told.id = given.id";
+    let rows: Vec<(String,)> = session.query_given("told", &given, sql, vec![]).await?;
+    Ok(rows.into_iter().map(|(id,)| id).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_sender_gets_half_of_what_is_left_and_nobody_more_than_all() {
+        let mut used = Used::default();
+        let drawn = [Some("a"), Some("b"), Some("a"), None, Some("c")]
+            .map(|sender| (0..20).filter(|_| used.draw(sender, 16)).count());
+        assert_eq!(drawn, [8, 4, 0, 4, 0]);
+    }
+}

@@ -1,0 +1,170 @@
+//! What partners are told of who a customer is: a masked name with a token, or the whole name. Each has a daily limit.
+//!
+//! A token is a keyed hash of the partner, the number, and the customer's id and name, under the first seed. Nothing is stored
+//! for it, so every copy of the gateway knows it, after any restore.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde_json::json;
+use trellis_books::DAY_MS;
+use trellis_books::records::Reason;
+
+use super::guesses::Guesses;
+use crate::books::{Books, Draw, Known, Ration, Told};
+use crate::clock::now_ms;
+use crate::config::Remittances;
+use crate::error::{ApiError, ErrorCode, Reply};
+use crate::ivms101::Person;
+use crate::model::{PayeeToken, id_or_phone, is_phone};
+use crate::partners::Match;
+use crate::phone_prefix::PhonePrefix;
+use crate::typed::masked;
+
+/// Stands for a payee's name in the record of a remittance, if the sender's firm may not learn it.
+pub const WITHHELD: &str = "(withheld)";
+
+pub struct Naming {
+    books: Arc<Books>,
+    pub prefixes: Vec<PhonePrefix>,
+    /// By partner.
+    rations: BTreeMap<String, Rations>,
+}
+
+struct Rations {
+    look_ups: Ration,
+    names: Ration,
+    guesses: Guesses,
+}
+
+impl Naming {
+    pub fn new(books: &Arc<Books>, settings: &Remittances) -> Naming {
+        let rations = |firm: &String| {
+            let look_ups = Ration::new(books, firm, "look-up", settings.limits.look_ups_per_day);
+            let names = Ration::new(books, firm, "name", settings.limits.names_per_day);
+            (
+                firm.clone(),
+                Rations {
+                    look_ups,
+                    names,
+                    guesses: Guesses::default(),
+                },
+            )
+        };
+        Naming {
+            books: books.clone(),
+            prefixes: settings.phone_prefixes.clone(),
+            rations: settings.partners.keys().map(rations).collect(),
+        }
+    }
+
+    /// A customer who takes no remittances is as if absent.
+    pub async fn find(
+        &self,
+        firm: &str,
+        phone: &str,
+        sender: Option<String>,
+    ) -> Reply<Option<Match>> {
+        sender.as_deref().map(id_or_phone).transpose()?;
+        if !is_phone(phone) || !self.prefixes.iter().any(|it| it.covers(phone)) {
+            return Ok(None);
+        }
+        // A number that is in doubt counts too, or a restore would let a partner try numbers for nothing.
+        let found = self.match_for(firm, phone).await;
+        let told = found.iter().flatten().next().map(|(customer, it)| Told {
+            id: it.token.as_str().into(),
+            customer: customer.clone(),
+        });
+        if !self
+            .rations(firm)?
+            .look_ups
+            .draw(Draw { told, sender })
+            .await?
+        {
+            return Err(ErrorCode::TooManyLookUps.because(
+                "this sender or this firm has looked up too many numbers today; wait until midnight UTC, or ask it to raise look_ups_per_day",
+            ));
+        }
+        let Some((customer, found)) = found? else {
+            return Ok(None);
+        };
+        let detail = json!({ "payee": phone, "customer": customer });
+        let asker = format!("partner {firm}");
+        self.books
+            .audit(&asker, "looked up a payee", &detail)
+            .await?;
+        Ok(Some(found))
+    }
+
+    /// With the customer's id.
+    async fn match_for(&self, firm: &str, phone: &str) -> Reply<Option<(String, Match)>> {
+        let known = self.books.known(&id_or_phone(phone)?).await?;
+        let token = self.token(firm, phone, &known)?;
+        let row = (known.row).filter(|it| it.profile.accepts_remittances && !it.controls.blocked);
+        let masked_name = known.contact.and_then(|it| it.name).map(|it| masked(&it));
+        Ok(row
+            .zip(token)
+            .map(|(row, token)| (row.profile.id.to_string(), Match { masked_name, token })))
+    }
+
+    /// The error is the same whether somebody else has the number or nobody, so a false token finds nothing out.
+    pub fn check_token(
+        &self,
+        firm: &str,
+        phone: &str,
+        known: &Known,
+        given: &PayeeToken,
+    ) -> Reply<()> {
+        // Comparing hashes keeps the time taken from telling how much of a guess was right.
+        let blind = |it: &PayeeToken| self.books.keys().tag("comparison", it.as_str().as_bytes());
+        match self.token(firm, phone, known)?.as_ref().map(blind) == Some(blind(given)) {
+            true => Ok(()),
+            false => Err(Reason::PayeeChanged.into()),
+        }
+    }
+
+    /// It covers the name, since a firm whose ids are phone numbers gives a number's next owner the same id.
+    fn token(&self, firm: &str, phone: &str, known: &Known) -> Reply<Option<PayeeToken>> {
+        let Some(row) = &known.row else {
+            return Ok(None);
+        };
+        let contact = known
+            .contact
+            .as_ref()
+            .ok_or_else(ApiError::phone_in_doubt)?;
+        let subject =
+            trellis_ledger::encode(&(firm, phone, row.profile.id.as_str(), &contact.name));
+        let token = self.books.keys().id("payee", "payee token", &subject);
+        Ok(Some(token.try_into().expect("it has a token's form")))
+    }
+
+    /// Whether `firm` may hear the whole name of a customer.
+    pub async fn may_name(&self, firm: &str, customer: &str) -> Reply<bool> {
+        if firm == self.books.firm() {
+            return Ok(true);
+        }
+        let told = Some(Told {
+            id: self.books.keys().pseudonym(firm, customer),
+            customer: customer.into(),
+        });
+        self.rations(firm)?
+            .names
+            .draw(Draw { told, sender: None })
+            .await
+    }
+
+    /// Fails unless `firm` may learn whether the beneficiary that it has `named` is the customer with that `name`.
+    pub fn admit_guess(&self, firm: &str, customer: &str, name: &str, named: &Person) -> Reply<()> {
+        let guesses = &self.rations(firm)?.guesses;
+        match guesses.admit(now_ms() / DAY_MS, customer, named.answers_to(name)) {
+            true => Ok(()),
+            false => Err(ErrorCode::TooManyLookUps.because(
+                "this firm has given too many wrong names for that payee today; wait until midnight UTC, or name no beneficiary",
+            )),
+        }
+    }
+
+    fn rations(&self, firm: &str) -> Reply<&Rations> {
+        (self.rations.get(firm)).ok_or_else(|| Reason::UnknownFirm.into())
+    }
+}

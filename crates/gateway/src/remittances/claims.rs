@@ -1,0 +1,139 @@
+//! Which phone numbers each partner says that it serves, and how far it is believed.
+//!
+//! A partner hears every number that is looked up under its prefixes, so it gains by claiming the world. It is therefore believed
+//! for one country at most, unless the operator has said which prefixes it may claim.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use parking_lot::RwLock;
+use tokio::time::sleep;
+
+use crate::config;
+use crate::partners::Partners;
+use crate::phone_prefix::PhonePrefix;
+
+/// Between two requests for a partner's prefixes.
+const GAP: Duration = Duration::from_secs(30);
+const GAP_AFTER_FAILURE: Duration = Duration::from_secs(1);
+
+pub struct Claims {
+    /// The operator's word, by partner.
+    bounds: BTreeMap<String, Vec<PhonePrefix>>,
+    /// The last of each partner, which stands while that is out of reach.
+    heard: RwLock<HashMap<String, Arc<Claim>>>,
+}
+
+#[derive(PartialEq)]
+pub struct Claim {
+    pub believed: BTreeSet<PhonePrefix>,
+    /// Those that are not believed, or only in part.
+    pub ignored: BTreeSet<PhonePrefix>,
+}
+
+impl Claim {
+    fn judge(claimed: BTreeSet<PhonePrefix>, bounds: Option<&[PhonePrefix]>) -> Claim {
+        let countries = BTreeSet::from_iter(claimed.iter().map(PhonePrefix::country));
+        let believed = match bounds {
+            None if countries.len() > 1 => BTreeSet::new(),
+            None => claimed.clone(),
+            Some(bounds) => {
+                let is_in_both = |it: &&PhonePrefix| {
+                    any_covers(&claimed, it.as_str()) && any_covers(bounds, it.as_str())
+                };
+                claimed
+                    .iter()
+                    .chain(bounds)
+                    .filter(is_in_both)
+                    .cloned()
+                    .collect()
+            }
+        };
+        Claim {
+            ignored: &claimed - &believed,
+            believed,
+        }
+    }
+}
+
+fn any_covers<'a>(prefixes: impl IntoIterator<Item = &'a PhonePrefix>, number: &str) -> bool {
+    prefixes.into_iter().any(|it| it.covers(number))
+}
+
+impl Claims {
+    pub fn new(settings: &config::Remittances) -> Arc<Claims> {
+        Arc::new(Claims {
+            bounds: settings.believed_prefixes.clone(),
+            heard: RwLock::default(),
+        })
+    }
+
+    pub(super) fn of(&self, firm: &str) -> Option<Arc<Claim>> {
+        self.heard.read().get(firm).cloned()
+    }
+
+    /// `None` if it might, and has not been heard from.
+    pub(super) fn serves(&self, firm: &str, phone: &str) -> Option<bool> {
+        match self.bounds.get(firm) {
+            Some(bounds) if !any_covers(bounds, phone) => Some(false),
+            _ => Some(any_covers(&self.of(firm)?.believed, phone)),
+        }
+    }
+
+    pub async fn follow(self: Arc<Self>, partners: Arc<Partners>) -> Infallible {
+        let all = Vec::from_iter(partners.firms().map(|it| self.follow_firm(&partners, it)));
+        join_all(all).await;
+        std::future::pending().await
+    }
+
+    async fn follow_firm(&self, partners: &Partners, firm: &str) -> Infallible {
+        loop {
+            let Ok(claimed) = partners.prefixes(firm).await else {
+                sleep(GAP_AFTER_FAILURE).await;
+                continue;
+            };
+            let claim = Claim::judge(claimed, self.bounds.get(firm).map(Vec::as_slice));
+            if !claim.ignored.is_empty() && self.of(firm).as_deref() != Some(&claim) {
+                tracing::warn!(
+                    firm,
+                    "a partner claims phone prefixes that are not believed; see /v1/partners and `believed_prefixes`"
+                );
+            }
+            self.heard.write().insert(firm.into(), claim.into());
+            sleep(GAP).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn believed(claimed: &str, bounds: Option<&str>) -> String {
+        let read = |text: &str| -> Vec<PhonePrefix> {
+            (text
+                .split_whitespace()
+                .map(|it| it.to_owned().try_into().unwrap()))
+            .collect()
+        };
+        let claim = Claim::judge(
+            BTreeSet::from_iter(read(claimed)),
+            bounds.map(read).as_deref(),
+        );
+        Vec::from_iter(claim.believed.iter().map(PhonePrefix::as_str)).join(" ")
+    }
+
+    #[test]
+    fn a_partner_is_believed_for_one_country_or_within_the_operators_bounds() {
+        assert_eq!(believed("+2541 +2547", None), "+2541 +2547");
+        assert_eq!(believed("+254 +255", None), "");
+        assert_eq!(
+            believed("+1 +254 +2557", Some("+2547 +255 +44")),
+            "+2547 +2557"
+        );
+        assert_eq!(believed("+254", Some("")), "");
+    }
+}

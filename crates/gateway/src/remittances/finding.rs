@@ -1,0 +1,123 @@
+//! Finding who has a phone number, by asking just the partners that serve it.
+
+use std::time::Duration;
+
+use trellis_books::records::Reason;
+
+use super::Remittances;
+use super::polling::poll;
+use crate::error::{ErrorCode, Reply};
+use crate::model::{FoundPayee, FoundPayees, Partner, Unanswered, check_phone};
+use crate::partners::{Match, unavailable};
+use crate::phone_prefix::PhonePrefix;
+
+/// How long a firm that has the number waits for the others that may.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+impl Remittances {
+    /// It never chooses among the firms that have the number, since any of them may be lying. `from` is the customer who asks.
+    pub async fn find_payees(
+        &self,
+        phone: &str,
+        only: Option<&str>,
+        from: Option<&str>,
+    ) -> Reply<FoundPayees> {
+        check_phone(phone)?;
+        only.map(|firm| self.counterparts(firm)).transpose()?;
+        let sender = match from {
+            Some(name) => Some(
+                self.books
+                    .customer(name)
+                    .await?
+                    .ok_or(Reason::UnknownCustomer)?
+                    .id,
+            ),
+            None => None,
+        };
+        let serves = |firm: &str| self.counterparts.as_ref()?.claims.serves(firm, phone);
+        let mut firms = self.partner_names();
+        firms.retain(|firm| only.is_none_or(|it| it == firm) && serves(firm) != Some(false));
+        if firms.is_empty() {
+            return Err(ErrorCode::UnknownPayee.because(match only {
+                Some(firm) => {
+                    format!("{firm} does not serve such numbers; /v1/partners lists its prefixes")
+                }
+                None => "no partner serves such numbers; /v1/partners lists their prefixes".into(),
+            }));
+        }
+        let (sender, serves) = (&sender, &serves);
+        let ask = |firm: String| async move {
+            if serves(&firm) != Some(true) {
+                return Err(unavailable(
+                    &firm,
+                    "it has not said which numbers it serves",
+                ));
+            }
+            let sender = sender
+                .as_ref()
+                .map(|id| self.books.keys().pseudonym(&firm, id));
+            self.counterparts(&firm)?
+                .partners
+                .find(&firm, phone, sender)
+                .await
+        };
+        sum_up(poll(firms, ask, PATIENCE, |_, found| found.is_some()).await)
+    }
+
+    /// In the order of their names.
+    pub fn partners(&self) -> Vec<Partner> {
+        let texts = |prefixes: &std::collections::BTreeSet<PhonePrefix>| {
+            Vec::from_iter(prefixes.iter().map(|it| it.as_str().to_owned()))
+        };
+        let show = |firm: String| {
+            let claim = self
+                .counterparts
+                .as_ref()
+                .and_then(|it| it.claims.of(&firm));
+            Partner {
+                phone_prefixes: claim.as_ref().map(|it| texts(&it.believed)),
+                ignored_prefixes: claim.map(|it| texts(&it.ignored)).unwrap_or_default(),
+                firm,
+            }
+        };
+        self.partner_names().into_iter().map(show).collect()
+    }
+
+    pub(super) fn partner_names(&self) -> Vec<String> {
+        let firms = self.counterparts.iter().flat_map(|it| it.partners.firms());
+        firms
+            .filter(|it| self.policy.lists_partner(it))
+            .map(String::from)
+            .collect()
+    }
+}
+
+/// Nobody has the number only if every firm that serves it has said so.
+fn sum_up(answers: Vec<(String, Reply<Option<Match>>)>) -> Reply<FoundPayees> {
+    let (mut payees, mut unanswered, mut trouble) = (Vec::new(), Vec::new(), None);
+    for (firm, answer) in answers {
+        match answer {
+            Ok(Some(Match { masked_name, token })) => payees.push(FoundPayee {
+                firm,
+                masked_name,
+                payee_token: token,
+            }),
+            Err(error) if error.retry => {
+                unanswered.push(Unanswered {
+                    firm,
+                    code: error.code,
+                });
+                trouble = Some(error);
+            }
+            Ok(None) | Err(_) => {}
+        }
+    }
+    let nobody = || {
+        ErrorCode::UnknownPayee
+            .because("no partner has a customer with that number who takes remittances")
+    };
+    match payees.is_empty() {
+        true => Err(trouble.unwrap_or_else(nobody)),
+        false => Ok(FoundPayees { payees, unanswered }),
+    }
+}
