@@ -11,9 +11,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use tokio::task::spawn_blocking;
 use trellis_books::records::net_of_moves;
 use trellis_books::rows::{Alarm, Head};
+use trellis_client::api::MAX_PAGE;
 use trellis_client::wallet::Nodes;
 use trellis_client::{Client, ClientError};
 use trellis_ledger::accounts::Effect;
@@ -23,8 +25,11 @@ use crate::books::{Books, ByAsset};
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{AuditCheck, Balance, Day, Difference, Positions, Reconciliation};
 
-const CUSTOMERS_IN_A_PAGE: usize = 2_000;
-const CUSTOMERS_AT_ONCE: usize = 64;
+const ACTIVE_CUSTOMERS: usize = 2_000;
+const CUSTOMERS_IN_A_PAGE: usize = 1_000;
+const PAGES_AT_ONCE: usize = 8;
+/// Of each page.
+const CUSTOMERS_AT_ONCE: usize = 8;
 const LEDGERS_AT_ONCE: usize = 8;
 const MAX_DIFFERENCES: usize = 1_000;
 
@@ -38,6 +43,13 @@ pub enum Coverage<'a> {
     /// All in the books, and these ids from the firm's own records. An address follows from an id and cannot be recognised
     /// without it, so only this finds the money of a customer whom the books never had.
     EveryoneAnd(&'a [String]),
+}
+
+struct Depositor {
+    id: String,
+    addresses: Vec<PublicKey>,
+    /// By the books.
+    unswept: ByAsset,
 }
 
 pub struct Office {
@@ -84,29 +96,23 @@ impl Office {
         let totals = self.books.day_totals(day).await?;
         let mut differences = totals.differences;
         differences.extend(self.check_account(&self.books.head().await?).await?);
-        let (active_on, mut others) = match coverage {
-            Coverage::Active => (Some(day), BTreeSet::new()),
-            Coverage::EveryoneAnd(ids) => (None, BTreeSet::from_iter(ids.iter().cloned())),
-        };
-        let (mut checked, mut after) = (0, String::new());
-        let complete = loop {
-            let mut ids = self
-                .books
-                .customer_ids(active_on, &after, CUSTOMERS_IN_A_PAGE + 1)
-                .await?;
-            let is_last = ids.len() <= CUSTOMERS_IN_A_PAGE;
-            ids.truncate(CUSTOMERS_IN_A_PAGE);
-            self.check_customers(&ids, &mut differences).await?;
-            ids.iter().for_each(|id| _ = others.remove(id));
-            (checked, after) = (checked + ids.len(), ids.pop().unwrap_or_default());
-            if is_last || coverage == Coverage::Active {
-                break is_last;
+        let (checked, complete) = match coverage {
+            Coverage::Active => {
+                let ids = self
+                    .books
+                    .customer_ids(Some(day), "", ACTIVE_CUSTOMERS + 1)
+                    .await?;
+                let first = ids[..ids.len().min(ACTIVE_CUSTOMERS)].to_vec();
+                let pages = stream::iter([Ok(first)]);
+                (
+                    self.check_pages(pages, &mut differences).await?,
+                    ids.len() <= ACTIVE_CUSTOMERS,
+                )
+            }
+            Coverage::EveryoneAnd(others) => {
+                (self.check_everyone(others, &mut differences).await?, true)
             }
         };
-        for ids in Vec::from_iter(others).chunks(CUSTOMERS_IN_A_PAGE) {
-            self.check_customers(ids, &mut differences).await?;
-            checked += ids.len();
-        }
         let alarms = Vec::from_iter(self.alarms().await?.iter().map(Alarm::to_string));
         Ok(Reconciliation {
             day,
@@ -131,33 +137,76 @@ impl Office {
         Ok(self.compare("the account", None, &kept.unwrap_or_default(), &found))
     }
 
-    async fn check_customers(
+    async fn check_everyone(
         &self,
-        ids: &[String],
+        others: &[String],
         differences: &mut Vec<Difference>,
-    ) -> Reply<()> {
-        let holders = self.books.holders(ids).await?;
-        let checks = stream::iter(holders.unswept)
-            .map(|(id, unswept)| self.check_addresses(id, unswept, holders.ledger));
-        differences.extend(holders.differences);
-        differences.extend(checks.buffered(CUSTOMERS_AT_ONCE).try_concat().await?);
-        differences.truncate(MAX_DIFFERENCES);
-        Ok(())
+    ) -> Reply<usize> {
+        let mut others = BTreeSet::from_iter(others.iter().cloned());
+        let pages = stream::try_unfold(String::new(), |after| async move {
+            let ids = self
+                .books
+                .customer_ids(None, &after, CUSTOMERS_IN_A_PAGE)
+                .await?;
+            Ok(ids.last().cloned().map(|last| (ids, last)))
+        });
+        let pages = pages.inspect_ok(|ids| ids.iter().for_each(|id| _ = others.remove(id)));
+        let known = self.check_pages(pages.boxed(), differences).await?;
+        let pages = stream::iter(others).chunks(CUSTOMERS_IN_A_PAGE).map(Ok);
+        Ok(known + self.check_pages(pages.boxed(), differences).await?)
     }
 
-    async fn check_addresses(
+    /// Returns how many customers they had.
+    async fn check_pages(
         &self,
-        id: String,
-        unswept: ByAsset,
-        ledger: u64,
-    ) -> Reply<Vec<Difference>> {
-        let (seeds, customer) = (self.books.seeds().all(), id.clone());
-        let derive =
-            move || BTreeSet::from_iter(seeds.iter().map(|keys| keys.customer(&customer).public()));
-        let owners = tokio::spawn(async move { derive() })
-            .await
-            .expect("deriving never panics");
-        let found = self.nodes.ask(|node| all_on_ledger(node, &owners, ledger));
+        pages: impl Stream<Item = Reply<Vec<String>>> + Unpin,
+        differences: &mut Vec<Difference>,
+    ) -> Reply<usize> {
+        let checks =
+            pages.map_ok(|ids| async move { Ok((ids.len(), self.check_customers(ids).await?)) });
+        let (mut checks, mut checked) = (checks.try_buffered(PAGES_AT_ONCE), 0);
+        while let Some((count, found)) = checks.try_next().await? {
+            checked += count;
+            differences.extend(found);
+            differences.truncate(MAX_DIFFERENCES);
+        }
+        Ok(checked)
+    }
+
+    /// Nearly every address is empty, by the books and by the node. Only the rest are asked about one by one.
+    async fn check_customers(&self, ids: Vec<String>) -> Reply<Vec<Difference>> {
+        let (kept, books) = (self.books.holders(&ids).await?, self.books.clone());
+        let derive = move |(id, unswept): (String, ByAsset)| Depositor {
+            addresses: books.seeds().addresses(&id),
+            id,
+            unswept,
+        };
+        let derived = spawn_blocking(move || Vec::from_iter(kept.unswept.into_iter().map(derive)));
+        let mut customers = derived.await.expect("deriving never panics");
+        let all = Vec::from_iter(customers.iter().flat_map(|it| &it.addresses).copied());
+        let holders = self
+            .nodes
+            .ask(|node| holders_among(node.not_before(kept.ledger), &all));
+        let holders = holders.await.map_err(no_balance)?;
+        customers.retain(|it| {
+            it.unswept.values().any(|amount| *amount != 0)
+                || it.addresses.iter().any(|it| holders.contains(it))
+        });
+        let checks = stream::iter(customers).map(|it| self.check_addresses(it, kept.ledger));
+        let mut differences = kept.differences;
+        differences.extend(checks.buffered(CUSTOMERS_AT_ONCE).try_concat().await?);
+        Ok(differences)
+    }
+
+    async fn check_addresses(&self, customer: Depositor, ledger: u64) -> Reply<Vec<Difference>> {
+        let Depositor {
+            id,
+            addresses,
+            unswept,
+        } = customer;
+        let found = self
+            .nodes
+            .ask(|node| all_on_ledger(node, &addresses, ledger));
         let found = found.await.map_err(no_balance)?;
         Ok(self.compare("unswept deposits", Some(&id), &unswept, &found))
     }
@@ -224,10 +273,21 @@ fn account_change(ledger: &Ledger, network: &Hash, address: &PublicKey) -> Vec<(
     changes
 }
 
+async fn holders_among(
+    node: Client,
+    owners: &[PublicKey],
+) -> Result<BTreeSet<PublicKey>, ClientError> {
+    let mut holders = BTreeSet::new();
+    for some in owners.chunks(MAX_PAGE as usize) {
+        holders.extend(node.holders(some).await?.holders.iter().map(|it| it.0));
+    }
+    Ok(holders)
+}
+
 /// What all of a customer's addresses hold together. A node that lacks `ledger` says to try later.
 async fn all_on_ledger(
     node: Client,
-    owners: &BTreeSet<PublicKey>,
+    owners: &[PublicKey],
     ledger: u64,
 ) -> Result<BTreeMap<AssetId, i128>, ClientError> {
     let mut total = BTreeMap::new();

@@ -88,6 +88,23 @@ pub struct Balances {
     pub balances: Vec<Balance>,
 }
 
+/// Addresses, of which few may hold anything.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HoldersQuery {
+    /// At most 1,000.
+    #[schema(max_items = 1_000)]
+    pub addresses: Vec<Address>,
+}
+
+/// Those of some addresses that have unspent outputs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Holders {
+    /// The ledger that the reply reflects.
+    pub as_of: u64,
+    /// In the order in which they were asked about.
+    pub holders: Vec<Address>,
+}
+
 /// An address's unspent outputs of one asset, added up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Balance {

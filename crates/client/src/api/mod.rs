@@ -18,8 +18,8 @@ pub use account::{
     EffectKind, EffectPage, MoveInfo, SealedAccountsReply, TransferInfo,
 };
 pub use address::{
-    Balance, Balances, FrozenOwners, HistoryEntry, HistoryPage, LargestOutputs, Movement,
-    OutputInfo, OutputPage, OutputReply, OutputStatus,
+    Balance, Balances, FrozenOwners, HistoryEntry, HistoryPage, Holders, HoldersQuery,
+    LargestOutputs, Movement, OutputInfo, OutputPage, OutputReply, OutputStatus,
 };
 pub use answer::{Answer, AnswerLine, Delay, PaymentStatus, SubmitMany, SubmitOne};
 pub use error::{ApiError, ErrorCode};

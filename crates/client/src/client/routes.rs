@@ -11,9 +11,9 @@ use super::lines::Lines;
 use super::{Answers, Client, ClientError, LedgerStream};
 use crate::api::{
     AccountPage, AccountReply, Address, Answer, Balances, EffectPage, EvidenceList, FrozenOwners,
-    HeaderPage, HistoryPage, LargestOutputs, LedgerInfo, Network, NodeStatus, OutputPage,
-    OutputReply, PaymentPage, PaymentReply, ReceiptReply, RulebookReply, SealedAccountsReply,
-    SealedHeader, SubmitOne,
+    HeaderPage, HistoryPage, Holders, HoldersQuery, LargestOutputs, LedgerInfo, Network,
+    NodeStatus, OutputPage, OutputReply, PaymentPage, PaymentReply, ReceiptReply, RulebookReply,
+    SealedAccountsReply, SealedHeader, SubmitOne,
 };
 
 type Reply<T> = Result<T, ClientError>;
@@ -238,6 +238,12 @@ impl Client {
     pub async fn balances(&self, owner: &PublicKey) -> Reply<Balances> {
         self.get(&format!("/v1/addresses/{}/balances", owner.address()))
             .await
+    }
+
+    /// Those of up to 1,000 `owners` that have unspent outputs.
+    pub async fn holders(&self, owners: &[PublicKey]) -> Reply<Holders> {
+        let addresses = owners.iter().copied().map(Address).collect();
+        self.post("/v1/holders", &HoldersQuery { addresses }).await
     }
 
     /// The owners whom the asset's issuer has frozen, in the order of their keys, starting at `from`.

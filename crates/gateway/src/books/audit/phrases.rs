@@ -50,6 +50,7 @@ const PHRASES: &[(&str, &str)] = &[
     ("ran a command", "Ran the command| {command}"),
     ("imported customers", "Imported customers"),
     ("started", "Started"),
+    ("reloaded", "Reloaded its settings"),
 ];
 
 /// Its phrase, and what the first `%` stood for.

@@ -6,8 +6,9 @@ use axum::Json;
 use axum::response::Response;
 use serde::Deserialize;
 use trellis_client::api::{
-    Address, Amount, Balance, Balances, ErrorCode, HistoryEntry, HistoryPage, LargestOutputs,
-    Movement, OutputInfo, OutputPage, OutputReply, OutputStatus,
+    Address, Amount, Balance, Balances, ErrorCode, HistoryEntry, HistoryPage, Holders,
+    HoldersQuery, LargestOutputs, MAX_PAGE, Movement, OutputInfo, OutputPage, OutputReply,
+    OutputStatus,
 };
 use trellis_ledger::AssetId;
 use trellis_ledger::accounts::Account;
@@ -16,6 +17,7 @@ use trellis_store::index::{BySize, Cursor, Entry, Holdings, Order, OwnedOutput};
 use utoipa::{IntoParams, ToSchema};
 
 use super::page_size;
+use crate::api::body::Upload;
 use crate::api::context::Context;
 use crate::api::failure::{Failure, InPath, InQuery};
 use crate::handle::View;
@@ -74,6 +76,29 @@ pub(super) async fn balances(
         as_of,
         balances: balances.collect(),
     }))
+}
+
+/// Which of many addresses have unspent outputs
+#[utoipa::path(post, path = "/v1/holders", tag = "addresses", request_body = HoldersQuery,
+    responses((status = 200, description = "Those that do", body = Holders)))]
+pub(super) async fn holders(api: Context, upload: Upload) -> Result<Response, Failure> {
+    let (tip, _share) = (api.served().await?.tip, upload.share.clone());
+    let HoldersQuery { addresses } = api.work(move |_| upload.json()).await?;
+    if addresses.len() > MAX_PAGE as usize {
+        let message = format!("ask about at most {MAX_PAGE} addresses at once");
+        return Err(Failure::new(ErrorCode::TooLarge, message));
+    }
+    let found = api.read_index(tip.clone(), move |_, reader| {
+        let mut holders = Vec::new();
+        for address in addresses {
+            if !reader.holdings(&address.0, Holdings::balances)?.is_empty() {
+                holders.push(address);
+            }
+        }
+        Ok(holders)
+    });
+    let (as_of, holders) = (tip.sequence, found.await?);
+    api.download_json(as_of, &Holders { as_of, holders })
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -74,6 +74,7 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(ledgers::trust_map_after))
         .routes(routes!(addresses::output))
         .routes(routes!(addresses::balances))
+        .routes(routes!(addresses::holders))
         .routes(routes!(addresses::outputs))
         .routes(routes!(addresses::largest_outputs))
         .routes(routes!(addresses::history))
