@@ -5,6 +5,7 @@ import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http2";
+import { json } from "node:stream/consumers";
 import { after, before, describe, test } from "node:test";
 
 import { bech32m } from "@scure/base";
@@ -148,8 +149,10 @@ test("reconciliation reports a node that has other balances, and takes no word f
   const balances = [{ asset: 0, amount: "1", outputs: 1, frozen: false }];
   const alter = (body) => (body.account ? { ...body, account: { ...body.account, balances } } : { ...body, balances });
   let isBehind = false;
-  const server = createServer(async ({ url, headers }, reply) => {
+  const server = createServer(async (request, reply) => {
+    const { url, headers } = request;
     if (isBehind && headers["trellis-min-ledger"]) return reply.writeHead(503).end(JSON.stringify({ code: "try_later", retry: true, message: "it is behind" }));
+    if (url === "/v1/holders") return reply.end(JSON.stringify({ as_of: Number(headers["trellis-min-ledger"]), holders: (await json(request)).addresses }));
     const found = await fetch(network.nodes[0].api + url);
     const body = url.match(/\/accounts\/|\/balances/) && found.ok ? JSON.stringify(alter(await found.json())) : Buffer.from(await found.arrayBuffer());
     reply.writeHead(found.status, { "content-type": found.headers.get("content-type") }).end(body);
