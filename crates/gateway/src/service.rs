@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
-use trellis_books::{AccountView, Text};
+use trellis_books::AccountView;
 use trellis_client::wallet::Nodes;
 use trellis_client::{Client, ClientOptions};
 use trellis_net::TlsCertificate;
@@ -26,7 +26,7 @@ use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::office::Office;
 use crate::orders::Orders;
-use crate::partner_api::{Authorizer, Desk, PartnerServer, Payees};
+use crate::partner_api::{Authorizer, Desk, Issuer, PartnerServer, Payees};
 use crate::partners::{Identity, Partners};
 use crate::payouts::Payouts;
 use crate::policy::InForce;
@@ -202,7 +202,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
     }
 
     let orders = Arc::new(Orders::new(books.clone(), intake.clone(), webhooks.clone()));
-    let (mut counterparts, mut answering) = (None, None);
+    let mut counterparts = None;
     if let Some(part) = &config.remittances {
         let (identity, keys) = Identity::read(&part.certificate_file, books)?;
         certificates.partner = Some(identity.clone());
@@ -210,7 +210,10 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         let payees = Arc::new(Payees::new(books, part, webhooks, partners.clone()));
         let desk = Arc::new(Desk::new(part, books.clone(), orders.clone())?);
         let authorizer = Authorizer::new(books, intake.clone(), payees.clone(), desk.clone());
-        answering = Some((identity, keys, part, authorizer));
+        let issuer = Issuer::new(part, books.clone(), orders.clone())?;
+        let server = PartnerServer::new(identity, &keys, part, policy.clone(), authorizer, issuer);
+        let port = Port::for_partners(part.listen, certificates.tls.as_ref())?;
+        tasks.spawn(port.serve(server.router(), |_| false));
         tasks.spawn(keep_details(books.clone(), partners.clone()));
         let prices = Arc::<KnownPrices>::default();
         tasks.spawn(prices.clone().follow(partners.clone()));
@@ -228,22 +231,13 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         policy.clone(),
         counterparts,
     );
-    let reserve = (config.remittances.as_ref()).and_then(|it| it.reserve_customer.as_deref());
     let treasury = Arc::new(Treasury {
         books: books.clone(),
         intake: intake.clone(),
         orders: orders.clone(),
         remittances: remittances.clone(),
-        reserve: (reserve.map(Text::new).transpose())
-            .map_err(|error| SetupError::Config(format!("`reserve_customer`: {error}")))?,
     });
     tasks.spawn(treasury.clone().run());
-    if let Some((identity, keys, part, authorizer)) = answering {
-        let (policy, treasury) = (policy.clone(), treasury.clone());
-        let server = PartnerServer::new(identity, &keys, part, policy, authorizer, treasury);
-        let port = Port::for_partners(part.listen, certificates.tls.as_ref())?;
-        tasks.spawn(port.serve(server.router(), |_| false));
-    }
     let reviewer = Reviewer {
         remittances: remittances.clone(),
         books: books.clone(),

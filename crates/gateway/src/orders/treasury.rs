@@ -9,7 +9,11 @@ use crate::error::Reply;
 
 impl Orders {
     /// Returns the order as it then stands, which another step of the same version may have taken elsewhere.
-    pub async fn record_step(&self, order: TreasuryOrder, by: Option<Text>) -> Reply<TreasuryOrder> {
+    pub async fn record_step(
+        &self,
+        order: TreasuryOrder,
+        by: Option<Text>,
+    ) -> Reply<TreasuryOrder> {
         let (id, order) = (order.id, order.into());
         let asked = (self.intake).ask(Request::Treasury { order, by }, Instant::now() + PATIENCE);
         match asked.await?.decision {

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use trellis_books::records::{Claim, ReviewState, Source, TreasuryKind, TreasuryOrder, TreasuryState};
+use trellis_books::records::{
+    Claim, ReviewState, Source, TreasuryKind, TreasuryOrder, TreasuryState,
+};
 use trellis_books::{Id, Money, Text};
 use trellis_ledger::encode;
 
@@ -25,10 +27,23 @@ pub struct Issuer {
 }
 
 impl Issuer {
-    pub fn new(settings: &Remittances, books: Arc<Books>, orders: Arc<Orders>) -> Result<Issuer, SetupError> {
-        let reserve = settings.reserve_customer.as_deref().map(Text::new).transpose();
-        let reserve = reserve.map_err(|error| SetupError::Config(format!("`reserve_customer`: {error}")))?;
-        Ok(Issuer { books, orders, reserve })
+    pub fn new(
+        settings: &Remittances,
+        books: Arc<Books>,
+        orders: Arc<Orders>,
+    ) -> Result<Issuer, SetupError> {
+        let reserve = settings
+            .reserve_customer
+            .as_deref()
+            .map(Text::new)
+            .transpose();
+        let reserve =
+            reserve.map_err(|error| SetupError::Config(format!("`reserve_customer`: {error}")))?;
+        Ok(Issuer {
+            books,
+            orders,
+            reserve,
+        })
     }
 
     pub fn reserve(&self) -> Reply<&Text> {
@@ -51,7 +66,8 @@ impl Issuer {
             let order = match self.books.treasury_order(id).await? {
                 Some(order) => order,
                 None => {
-                    self.orders.record_step(self.take_in(id, firm, notice).await?, None)
+                    self.orders
+                        .record_step(self.take_in(id, firm, notice).await?, None)
                         .await?
                 }
             };
@@ -139,5 +155,4 @@ impl Issuer {
             ErrorCode::TryLater.because("the reserve does not have that remittance to spend")
         })
     }
-
 }

@@ -5,6 +5,7 @@ mod authorizer;
 mod beneficiaries;
 mod desk;
 mod guesses;
+mod issuer;
 mod naming;
 mod payee;
 mod price_board;
@@ -26,6 +27,7 @@ use trellis_net::Connection;
 use self::allowance::{Allowance, FAILED_QUESTION_BYTES, LEAST_QUESTION_BYTES};
 pub use self::authorizer::Authorizer;
 pub use self::desk::Desk;
+pub use self::issuer::Issuer;
 pub use self::payee::Payees;
 pub use self::price_board::PRICE_GRACE;
 use crate::books::Sought;
@@ -39,7 +41,6 @@ use crate::partners::{
     MOST_SOUGHT, Message, PASS, PATH, Question, RECALLED_BYTES, Unreadable,
 };
 use crate::policy::InForce;
-use crate::treasury::Treasury;
 
 /// So that one slow answer does not make the partner give up on the others in its message.
 const ANSWER_TIME: Duration = REPLY_TIME.saturating_sub(Duration::from_secs(1));
@@ -52,7 +53,7 @@ pub struct PartnerServer {
     key: DecryptionKey,
     greeting: Greeting,
     authorizer: Authorizer,
-    treasury: Arc<Treasury>,
+    issuer: Issuer,
 }
 
 impl PartnerServer {
@@ -62,7 +63,7 @@ impl PartnerServer {
         settings: &Remittances,
         policy: InForce,
         authorizer: Authorizer,
-        treasury: Arc<Treasury>,
+        issuer: Issuer,
     ) -> PartnerServer {
         let allow = |firm: &String| (firm.clone(), Allowance::new(settings.limits.requests_per_s));
         let key = DecryptionKey::of(keys);
@@ -76,7 +77,7 @@ impl PartnerServer {
             },
             key,
             authorizer,
-            treasury,
+            issuer,
         }
     }
 
@@ -169,8 +170,8 @@ impl PartnerServer {
                 json!(payees.naming.find(firm, &phone, sender).await?)
             }
             Question::Scan(request) => json!(payees.scan(firm, Id(request)).await?),
-            Question::Reserve => json!(self.treasury.reserve()?),
-            Question::Treasury(notice) => json!(self.treasury.hear(firm, &notice).await?),
+            Question::Reserve => json!(self.issuer.reserve()?),
+            Question::Treasury(notice) => json!(self.issuer.hear(firm, &notice).await?),
             Question::Quote(wanted) => json!(desk.quote(firm, wanted).await?),
             Question::Offer(offer) => json!(self.authorizer.consider(firm, &offer).await?),
             Question::Beneficiary(reference) => {

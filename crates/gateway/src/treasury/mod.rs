@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use trellis_books::records::{TreasuryOrder, TreasuryState};
 use trellis_books::Id;
+use trellis_books::records::{TreasuryOrder, TreasuryState};
 
 use crate::books::Books;
 use crate::error::{ErrorCode, Reply};
@@ -85,7 +85,8 @@ impl Treasury {
     /// The order once it has to wait, or after a while. Its steps go on if the caller hangs up.
     async fn answer(self: &Arc<Self>, id: Id) -> Reply<model::TreasuryOrder> {
         let _ = timeout(PATIENCE, tokio::spawn(self.clone().advance(id))).await;
-        Ok(self.books.show_treasury_order(&self.orders.last_step(id).await?))
+        Ok(self
+            .books
+            .show_treasury_order(&self.orders.last_step(id).await?))
     }
-
 }
