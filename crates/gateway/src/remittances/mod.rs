@@ -92,7 +92,7 @@ impl Remittances {
     }
 
     /// For asking `firm`, which must be a partner.
-    pub async fn partners(&self, firm: &str) -> Reply<&Partners> {
+    pub async fn reach(&self, firm: &str) -> Reply<&Partners> {
         self.policy.settled().await?;
         Ok(&self.counterparts(firm)?.partners)
     }

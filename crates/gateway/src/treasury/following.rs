@@ -54,7 +54,7 @@ impl Treasury {
             },
             bank_reference: order.bank_reference.to_string(),
         };
-        let partners = self.remittances.partners(issuer).await?;
+        let partners = self.remittances.reach(issuer).await?;
         partners.tell_issuer(issuer, notice).await
     }
 
@@ -74,7 +74,7 @@ impl Treasury {
                 }),
             });
         }
-        let partners = self.remittances.partners(firm).await?;
+        let partners = self.remittances.reach(firm).await?;
         Ok(match partners.scan(firm, link).await?.status {
             RequestToPayStatus::Open => None,
             RequestToPayStatus::Cancelled => Some(order.then(TreasuryState::Cancelled)),

@@ -83,7 +83,7 @@ impl Treasury {
             let issuer = order.partner.as_str();
             let to = self
                 .remittances
-                .partners(issuer)
+                .reach(issuer)
                 .await?
                 .reserve(issuer)
                 .await?;
