@@ -516,6 +516,27 @@ async fn a_start_learns_addresses_from_their_blocks(mut it: Stage) {
     assert_eq!(it.model.balance("dee", USD).amount, 5);
 }
 
+async fn a_phone_number_that_was_just_read_follows_the_next_ledger(mut it: Stage) {
+    let contact = Contact {
+        phone: Some("+15550100".into()),
+        name: None,
+    };
+    for (customer, has_it) in [("bob", true), ("bob", false), ("cat", true)] {
+        let kept = it.books.keep_contact(&text(customer), &contact).await;
+        let profile = Profile {
+            details: has_it.then_some(kept.unwrap()),
+            ..NORTH.profile(customer)
+        };
+        let append = it.write(vec![it.model.changing(profile.into())]).await;
+        it.accept(&[append]).await;
+        let (_, holder) = it.books.customer_row(text("+15550100")).await.unwrap();
+        assert_eq!(
+            holder.map(|it| it.profile.id),
+            has_it.then(|| text(customer))
+        );
+    }
+}
+
 async fn the_books_of_another_account_do_not_open(it: Stage) {
     assert!(open(&it.net, &it.location, EAST).await.is_err());
 }
@@ -564,5 +585,6 @@ on_both_databases!(
     ledgers_that_wait_to_be_saved_are_decided_from_and_saved_as_one,
     a_reader_of_phone_numbers_learns_of_unsaved_customers_and_of_lost_details,
     a_start_learns_addresses_from_their_blocks,
+    a_phone_number_that_was_just_read_follows_the_next_ledger,
     the_books_of_another_account_do_not_open
 );
