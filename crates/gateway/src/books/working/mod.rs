@@ -18,11 +18,12 @@ use tokio::sync::{RwLock, watch};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::timeout;
 use trellis_books::rows::{Address, Head};
-use trellis_books::{Books as Rows, Extract, Posted, RowsNeeded, Stop, Tables, post};
+use trellis_books::{Books as Rows, Extract, Posted, RowsNeeded, Stop, post};
 use trellis_ledger::Hash;
 
 use self::fetched::Fetched;
 pub use self::phones::Phones;
+use self::state::attempt;
 pub use self::state::{Lag, State, Unsaved};
 use super::details;
 use super::loading::{read_head, with_rows};
@@ -241,13 +242,4 @@ impl WorkingSet {
         }
         (addresses, details)
     }
-}
-
-/// Gives what `rules` found, or else the rows that they lacked.
-fn attempt<T>(
-    rows: &mut Rows,
-    rules: impl FnOnce(&mut Rows) -> std::result::Result<T, RowsNeeded>,
-) -> std::result::Result<T, Box<Tables>> {
-    let found = rules(rows).and_then(|found| rows.check_loaded().map(|()| found));
-    found.map_err(|RowsNeeded| rows.tables.take_wanted().into())
 }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use trellis_books::rows::Head;
-use trellis_books::{Books as Rows, Posted, Tables};
+use trellis_books::{Books as Rows, Posted, RowsNeeded, Tables};
 
 use super::holders::Holders;
 use super::trail::{Step, Trail};
@@ -166,4 +166,13 @@ impl Unsaved {
             ..self
         }
     }
+}
+
+/// Gives what `rules` found, or else the rows that they lacked.
+pub(super) fn attempt<T>(
+    rows: &mut Rows,
+    rules: impl FnOnce(&mut Rows) -> Result<T, RowsNeeded>,
+) -> Result<T, Box<Tables>> {
+    let found = rules(rows).and_then(|found| rows.check_loaded().map(|()| found));
+    found.map_err(|RowsNeeded| rows.tables.take_wanted().into())
 }
