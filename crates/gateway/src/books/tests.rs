@@ -2,7 +2,8 @@
 
 use trellis_books::records::{
     Cancellation, Carried, Chunk, Deal, Destination, Intent, Order, PayoutOrder, Profile, Record,
-    Review, ReviewState, Reviewed, Route, RowKey, Rules, Verdict,
+    Review, ReviewState, Reviewed, Route, RowKey, Rules, TreasuryKind, TreasuryOrder,
+    TreasuryState, Verdict,
 };
 use trellis_books::{
     Books as Rows, Change, Decision, PayoutPlacement, Request, Table, Tables, Writer,
@@ -290,6 +291,28 @@ async fn every_table_is_as_in_memory_also_when_rebuilt(mut it: Stage) {
     };
     it.record(vec![payment(&row.to_string(), "ann", odd, usd(1))])
         .await;
+
+    let redemption = TreasuryOrder {
+        id: id("redemption"),
+        version: 0,
+        kind: TreasuryKind::Redemption,
+        key: Some(key("redemption")),
+        partner: text("east"),
+        customer: text("ann"),
+        money: usd(1),
+        bank_reference: text("wire 7"),
+        created_ms: it.net.now_ms(),
+        state: TreasuryState::Placed,
+        link: None,
+        payment: None,
+        remark: None,
+        problem: None,
+    };
+    it.record(vec![Request::Treasury {
+        order: redemption.into(),
+        by: None,
+    }])
+    .await;
 
     // A thief's sums pass what 64 bits hold.
     let minted = ["one", "two"].map(|key| {
