@@ -41,7 +41,7 @@ pub(crate) enum Command {
     // The rest are carried out only while the replica is serving.
     /// For each payment, its confirmation if a ledger after `sequence` has taken it.
     ConfirmedAfter {
-        ids: Vec<Hash>,
+        payments: Vec<Sought>,
         sequence: u64,
         reply: Reply<Vec<Option<Answer>>>,
     },
@@ -88,6 +88,14 @@ pub(crate) struct QueuedPayment {
     pub attempt: Try,
     /// The checks that it has passed so far.
     pub checked: trellis_ledger::Checked,
+}
+
+/// A payment that a ledger may have taken.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Sought {
+    pub id: Hash,
+    /// While this input of it is unspent, none has. That takes one cache miss to see, and looking for the id a dozen.
+    pub input: Option<u64>,
 }
 
 /// Payments' room in the API's queues, which is freed once the replica has seen them.
@@ -148,14 +156,16 @@ impl Command {
                 reads.hold(replica, move || _ = reply.send(sequence));
             }
             Command::ConfirmedAfter {
-                ids,
+                payments,
                 sequence,
                 reply,
             } => if_serving(replica, reads, reply, |replica| {
-                Ok(ids
-                    .iter()
-                    .map(|id| replica.confirmed_after(id, sequence))
-                    .collect())
+                let spent = replica.state().spent();
+                let look_up = |it: &Sought| match it.input {
+                    Some(input) if !spent.is_spent(input) => None,
+                    _ => replica.confirmed_after(&it.id, sequence),
+                };
+                Ok(payments.iter().map(look_up).collect())
             })?,
             Command::Output(number, reply) => {
                 if_serving(replica, reads, reply, |replica| replica.output(number))?
@@ -235,6 +245,10 @@ fn if_serving<T: Send + 'static>(
 }
 
 fn screen(replica: &mut Replica, now: Now, payments: Vec<QueuedPayment>) -> Screened {
+    replica
+        .state()
+        .spent()
+        .prefetch(payments.iter().map(|it| it.payment.view()));
     let mut refusal = replica.screen(now);
     let refusals = payments
         .iter()

@@ -20,7 +20,7 @@ use trellis_replica::{
 
 use crate::answer_queue::Subscriber;
 use crate::clock::Clock;
-use crate::command::{AsOf, Command, QueuePlaces, QueuedPayment, Reply, Screened};
+use crate::command::{AsOf, Command, QueuePlaces, QueuedPayment, Reply, Screened, Sought};
 use crate::inbox::{Inbox, Item};
 use crate::metrics::Metrics;
 
@@ -215,11 +215,11 @@ impl Handle {
 
     pub async fn confirmed_after(
         &self,
-        ids: Vec<Hash>,
+        payments: Vec<Sought>,
         sequence: u64,
     ) -> Served<Vec<Option<Answer>>> {
         self.query(|reply| Command::ConfirmedAfter {
-            ids,
+            payments,
             sequence,
             reply,
         })
@@ -298,7 +298,7 @@ impl Handle {
     async fn send(&self, command: Command) {
         let weight = match &command {
             Command::Subscribe { .. } => 1,
-            Command::ConfirmedAfter { ids, .. } if ids.len() == 1 => 1,
+            Command::ConfirmedAfter { payments, .. } if payments.len() == 1 => 1,
             _ => LOOK_UPS_PER_COMMAND,
         };
         let place = self.commands.clone().acquire_many_owned(weight).await.ok();

@@ -16,7 +16,7 @@ use super::indexes::watchers;
 use super::reply::Reply;
 use super::retry_classifier::RetryClassifier;
 use crate::answer_queue::{IndexedUpdate, StatusUpdate, Subscriber};
-use crate::command::QueuedPayment;
+use crate::command::{QueuedPayment, Sought};
 use crate::handle::View;
 
 /// Under overload, a client that has waited this long is told "try later", though its payment
@@ -37,7 +37,7 @@ enum Progress {
 
 #[derive(Clone, Default)]
 struct Tracked {
-    id: Hash,
+    sought: Sought,
     progress: Progress,
 }
 
@@ -93,7 +93,8 @@ impl PaymentRequest {
                 }
             };
             let id = ids.next().expect("each payment has an id");
-            request.payments[index as usize].id = id;
+            let input = payment.view().inputs().next();
+            request.payments[index as usize].sought = Sought { id, input };
             let life_ms = payment.view().expiry_ms().saturating_sub(now.wall_ms);
             queued.push(QueuedPayment {
                 subscriber: Subscriber {
@@ -114,7 +115,7 @@ impl PaymentRequest {
 
     pub async fn look_up(api: &Context, id: Hash, wait: Duration) -> PaymentRequest {
         let (mut request, subscriber) = PaymentRequest::new(api, 1, wait);
-        request.payments[0].id = id;
+        request.payments[0].sought.id = id;
         api.handle.subscribe(id, subscriber).await;
         request
     }
@@ -265,7 +266,10 @@ impl PaymentRequest {
         };
         self.ready.reserve(updates.len());
         for IndexedUpdate { index, update } in updates {
-            self.reply(index, basis.reply(self.payments[index as usize].id, update));
+            self.reply(
+                index,
+                basis.reply(self.payments[index as usize].sought.id, update),
+            );
         }
     }
 
@@ -281,7 +285,7 @@ impl PaymentRequest {
         let answers = Box::pin(
             self.api
                 .handle
-                .confirmed_after(self.ids_of(&stale), self.known_at),
+                .confirmed_after(self.sought_by(&stale), self.known_at),
         )
         .await
         .ok()?;
@@ -307,10 +311,10 @@ impl PaymentRequest {
         if unknown.is_empty() || self.api.indexes.are_off() {
             return Ok(false);
         }
-        let ids = self.ids_of(&unknown);
+        let sought = self.sought_by(&unknown);
         let search = move |_: &Api, reader: &Reader| {
             let places: Result<Vec<Option<Place>>, _> =
-                ids.iter().map(|id| reader.place(id)).collect();
+                sought.iter().map(|it| reader.place(&it.id)).collect();
             Ok((places?, reader.forgotten().is_none()))
         };
         // Boxed because it is rare and large, and would otherwise be part of every waiting request.
@@ -328,10 +332,10 @@ impl PaymentRequest {
         Ok(knows_all)
     }
 
-    fn ids_of(&self, updates: &[&mut IndexedUpdate]) -> Vec<Hash> {
+    fn sought_by(&self, updates: &[&mut IndexedUpdate]) -> Vec<Sought> {
         updates
             .iter()
-            .map(|indexed| self.payments[indexed.index as usize].id)
+            .map(|indexed| self.payments[indexed.index as usize].sought)
             .collect()
     }
 

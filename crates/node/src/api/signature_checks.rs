@@ -22,7 +22,9 @@ use crate::command::{QueuePlaces, QueuedPayment, Screened};
 use crate::handle::Handle;
 
 /// The most payments that are checked as one. One bad signature makes its whole group cost several times as much.
-pub(super) const FULL_GROUP: usize = 2_048;
+const FULL_GROUP: usize = 2_048;
+/// A longer request is queued in parts, so that it gets whatever room its client has left.
+pub(super) const FULL_SUBMISSION: usize = 512;
 /// The most payments that are taken from a client's queue at a time.
 const FULL_ROUND: usize = 8 * FULL_GROUP;
 /// Up to about a millisecond of checking costs less on the API's own thread than a trip to another.
@@ -45,7 +47,7 @@ const DISTRUST: Duration = Duration::from_secs(10);
 /// ...or in a larger group than this.
 const DISTRUSTED_GROUP: usize = 256;
 
-/// At most [`FULL_GROUP`] payments of one client.
+/// At most [`FULL_SUBMISSION`] payments of one client.
 pub(super) struct Submission {
     pub client: Option<Arc<Client>>,
     pub payments: Vec<QueuedPayment>,

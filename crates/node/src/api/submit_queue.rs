@@ -10,7 +10,7 @@ use trellis_replica::{Try, TryLater};
 
 use super::budget::kept_among;
 use super::clients::Client;
-use super::signature_checks::{FULL_GROUP, Pipeline, Submission};
+use super::signature_checks::{FULL_SUBMISSION, Pipeline, Submission};
 use crate::answer_queue::StatusUpdate;
 use crate::command::{QueuePlaces, QueuedPayment};
 use crate::handle::Handle;
@@ -98,7 +98,7 @@ impl SubmitQueue {
         }
         // Each part of a long request queues by itself, so that no group is much larger than it should be.
         while !payments.is_empty() {
-            let rest = payments.split_off(payments.len().min(FULL_GROUP));
+            let rest = payments.split_off(payments.len().min(FULL_SUBMISSION));
             let payments = std::mem::replace(&mut payments, rest);
             let Some(places) = queue.room.take(payments.len(), clients) else {
                 payments.into_iter().for_each(&mut refuse);

@@ -9,7 +9,7 @@ use std::{io, thread};
 use parking_lot::Mutex;
 use trellis_client::Client;
 use trellis_client::api::PaymentStatus;
-use trellis_ledger::{Hash, OUTPUT_BYTES, Output, PaymentBuilder};
+use trellis_ledger::{Hash, OUTPUT_BYTES, Output, Payment, PaymentBuilder};
 
 use super::alone::{Call, found_alone_with, step_in};
 use super::key;
@@ -19,10 +19,10 @@ use crate::run;
 const READ_OF_AN_OUTPUT: Call = Call::Read {
     bytes: OUTPUT_BYTES + 4,
 };
-const PATIENCE: Duration = Duration::from_secs(60);
+pub(super) const PATIENCE: Duration = Duration::from_secs(60);
 
-/// Returns once a ledger has spent `coin`, which is output 0.
-async fn spend(node: &Client, network: Hash, coin: Output) {
+/// Returns the payment by which a ledger has spent `coin`, which is output 0.
+pub(super) async fn spend(node: &Client, network: Hash, coin: Output) -> Payment {
     loop {
         tokio::time::sleep(Duration::from_millis(20)).await;
         let Ok(latest) = node.network().await else {
@@ -37,7 +37,7 @@ async fn spend(node: &Client, network: Hash, coin: Output) {
         let payment = draft.sign(&network, &[&key("ann")]).unwrap();
         let answer = node.submit(&payment, PATIENCE).await;
         if answer.is_ok_and(|it| matches!(it.status, PaymentStatus::Confirmed { .. })) {
-            return;
+            return payment;
         }
     }
 }
