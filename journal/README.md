@@ -18,6 +18,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [protocol-2-and-the-first-step-of-the-node](protocol-2-and-the-first-step-of-the-node.md) | No decision: what accounts and the node's redesign are to reach, beside what they have reached, and what is left out |
 | [results-of-the-first-target](results-of-the-first-target.md) | No decision: the figures of `90190b1`, with a machine for each node |
 | [towards-the-scheme](towards-the-scheme.md) | No decision: what 20,000 a second through gateways asks for, beside what is reached, and what is left out |
+| [release-0.2.0](release-0.2.0.md) | No decision: each aim beside what 0.2.0 reached, and what was left out |
 | [meridian-with-room](meridian-with-room.md) | No decision: at full size the node is slower than `5c0b2fb9` only when it is short of processors |
 | [earlier-scaling](earlier-scaling.md) | No decision: what a validator paid in networks of 14 to 1,000, before the certified ballots |
 
@@ -119,6 +120,8 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [costly-clients](costly-clients.md) | Charge a client by what its requests cost, and bound the connections and headers of strangers |
 | [tracing-slow-payments](tracing-slow-payments.md) | Keep three times with each pending payment, and log one span if it turns out to be slow |
 | [writes-as-effects](writes-as-effects.md) | The replica hands numbered writes to a writer and goes on. One gate holds each message and answer until its write is durable |
+| [crowded-networks](crowded-networks.md) | A busy node of a large network waits longer and cuts fewer batches, so that it slows down and does not refuse |
+| [a-payments-cost](a-payments-cost.md) | Hash in vector lanes, and check a rush of payments in larger groups |
 
 ## The gateway
 
@@ -142,6 +145,14 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [payouts](payouts.md) | A payout's rows are ordinary orders, whose keys follow from its record |
 | [requests-holds-and-refunds](requests-holds-and-refunds.md) | Payment requests and holds are records that one payment can use |
 | [completing-accounts](completing-accounts.md) | Name a sponsored firm after its sponsor, redact the audit log in place, and wind a firm up by ordinary orders |
+| [full-appends](full-appends.md) | Fill each append whatever waits beside its requests, and keep fetches out of the way |
+| [what-the-database-costs](what-the-database-costs.md) | Encode a save beside its statements, and keep addresses in blocks |
+| [remittances-at-the-schemes-rate](remittances-at-the-schemes-rate.md) | Clear the usual remittance without a turn of the writer |
+| [a-phone-number-is-enough](a-phone-number-is-enough.md) | Firms publish prefixes, and a token binds a payment to the person who was looked up |
+| [treasury](treasury.md) | A funding or a redemption is a versioned record at both firms, and its money moves by ordinary payments |
+| [back-office-for-clerks](back-office-for-clerks.md) | Give each payment a page, and put the audit log in words |
+| [reloading-and-deploying](reloading-and-deploying.md) | What SIGHUP reloads, and how the files that deploy a gateway are checked |
+| [reconciling-a-million](reconciling-a-million.md) | Ask a node about a thousand customers at once |
 
 ## Testing and documents
 
@@ -342,6 +353,10 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [197](bug-197-a-watcher-outlives-a-fork.md) | A watcher outlives a fork |
 | [198](bug-198-an-unseen-quote-used-up-a-key.md) | A quote that the client never saw used up its key |
 | [199](bug-199-two-drawn-runs-stall.md) | Two drawn runs make no progress |
+| [200](bug-200-a-receipt-for-a-late-payment.md) | A receipt for a payment that came too late |
+| [210 and 211](bug-210-and-211-erasing-too-little-and-too-much.md) | An erasure took too little from the audit log, and a rebuild too much |
+| [220](bug-220-a-removed-token-still-worked.md) | A removed token still worked |
+| [240](bug-240-slow-recalls.md) | Remittances took 20 s after a restore |
 
 ## Superseded
 

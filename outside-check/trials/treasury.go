@@ -28,7 +28,7 @@ func (g *gateway) moves(id, amount string) (found int) {
 // gateway. Completions, rejections and cancellations race, while both gateways are put back to old images again and again.
 func treasuryOrdersArePaidOnce(t *trial) {
 	a, b, c, d := t.begin()
-	firm := t.gateway(a, url(a), partnership(a, b, ""))
+	firm := t.gateway(a, url(a), withSetting(partnership(a, b, ""), "treasury_customers = ['float']"))
 	issuer := t.gateway(b, url(b), withSetting(partnership(b, a, ""), "reserve_customer = 'reserve'"))
 	together(firm.open, issuer.open)
 	const funds = 10_000_00

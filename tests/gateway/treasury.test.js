@@ -11,12 +11,13 @@ import { randomHex } from "./rival.js";
 import { SETBACKS, differsOnlyInDetails } from "./setbacks.js";
 
 const ORDERS = "/v1/treasury/orders";
+const FLOATS = Array.from({ length: 64 }, (_, place) => `float-${place}`);
 let site, firm, issuer;
 before(async () => {
   site = await Site.open();
   const network = await startNetwork(site);
-  firm = new Firm(site, network, "north", sqliteFile(site, "north"), { compliance: 'approval_above = { USD = "500" }' });
-  issuer = new Firm(site, network, "east", await startPostgres(site, "east-postgres"), { gateways: 2, remittances: 'reserve_customer = "reserve"' });
+  firm = new Firm(site, network, "north", sqliteFile(site, "north"), { remittances: `treasury_customers = ${JSON.stringify([...FLOATS, "nobody"])}`, compliance: 'approval_above = { USD = "500" }' });
+  issuer = new Firm(site, network, "east", await startPostgres(site, "east-postgres"), { gateways: 2, remittances: 'reserve_customer = "reserve"\ntreasury_customers = ["reserve"]' });
   await Promise.all([firm, issuer].map((it) => it.setUp([firm, issuer])));
   for (const it of [firm, issuer]) it.receiver.mayDiffer = differsOnlyInDetails;
   await issuer.addCustomer("reserve", { name: "East's reserve" }, { USD: "100000" });
@@ -31,7 +32,7 @@ const heard = (order) => issuer.receiver.expect("treasury_order.awaiting_issuer"
 const dollars = async (at, id) => (await eventually("the books answer", () => at.balances(id))).USD ?? "0.00";
 
 async function newCustomer(amount) {
-  const id = `c-${randomHex(4)}`;
+  const id = FLOATS.pop();
   await firm.addCustomer(id, { name: "North's float" });
   if (!amount) return id;
   const order = await place("funding", id, { amount });
@@ -122,7 +123,8 @@ describe("treasury orders", { concurrency: true }, () => {
 
   test("an order that cannot be carried out fails, and a malformed or unauthorized one is not placed", async () => {
     const float = await newCustomer();
-    for (const [more, problem] of [[{ customer: "nobody" }, "unknown_customer"], [{ issuer: "west" }, "unknown_firm"]]) {
+    await firm.addCustomer("thief", { name: "Not listed" });
+    for (const [more, problem] of [[{ customer: "thief" }, "unknown_customer"], [{ customer: "nobody" }, "unknown_customer"], [{ issuer: "west" }, "unknown_firm"]]) {
       assert.equal((await told(firm, "failed", await place("funding", float, more))).problem, problem);
     }
     const toNoIssuer = await issuer.settle(ORDERS, { kind: "redemption", issuer: "north", customer: "reserve", amount: "1", asset: "USD", bank_reference: "x" });

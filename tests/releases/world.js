@@ -31,7 +31,7 @@ export const openNetwork = (site, charter) => startNetwork(site, { file: `../tes
 
 /** North keeps its books in PostgreSQL, and east in SQLite. South is the desk. */
 export async function openFirms(site, network) {
-  const options = { screens: true, compliance: RULES, remittances: 'default_desk = "south"' };
+  const options = { screens: true, compliance: RULES, remittances: 'default_desk = "south"\ntreasury_customers = ["ann"]' };
   return {
     north: new Firm(site, network, "north", await startPostgres(site, "north-postgres"), options),
     east: new Firm(site, network, "east", sqliteFile(site, "east"), options),

@@ -232,6 +232,9 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         counterparts,
     );
     let treasury = Arc::new(Treasury {
+        customers: (config.remittances.iter())
+            .flat_map(|it| it.treasury_customers.clone())
+            .collect(),
         books: books.clone(),
         intake: intake.clone(),
         orders: orders.clone(),

@@ -98,6 +98,7 @@ pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
                 ),
                 believed_prefixes: BTreeMap::new(),
                 desk_customer: (place == DESK).then(|| CUSTOMERS[DESK].id.into()),
+                treasury_customers: vec!["float".into()],
                 reserve_customer: (place == DESK).then(|| "reserve".into()),
                 partners: partners.clone(),
             }),

@@ -48,7 +48,11 @@ impl File<'_> {
         let is_newer = self.config.modified_ms > recorded.modified_ms;
         let only_removes = || {
             let asked = self.policy(revision, Some(recorded), assets);
-            asked.is_ok_and(|it| it.is_within(recorded))
+            // A folder that is restored without its times must not strike the partners since.
+            let may_strike = revision >= recorded.revision;
+            asked.is_ok_and(|it| {
+                it.is_within(recorded) && (may_strike || it.partners == recorded.partners)
+            })
         };
         use std::cmp::Ordering::{Equal, Greater, Less};
         match (revision.cmp(&recorded.revision), is_known) {

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use trellis_books::Decision;
 use trellis_books::records::{TreasuryKind, TreasuryOrder, TreasuryState};
 
 use super::Treasury;
 use crate::error::{ErrorCode, Reply};
 use crate::model::{self, Qr, TreasuryStatus, name_of, short_text, to_text};
+use crate::orders::unrecorded;
 
 impl Treasury {
     /// Completing a funding pays it, and rejecting a redemption refunds it. The same decision again changes nothing.
@@ -27,6 +29,13 @@ impl Treasury {
                 ErrorCode::BadRequest.because("only its issuer can complete or reject an order")
             );
         };
+        // A refund by hand may have changed what is owed since the order last followed it.
+        if order.kind == TreasuryKind::Redemption
+            && order.state == TreasuryState::AwaitingIssuer
+            && let Some(next) = self.follow_firm(&order).await?
+        {
+            order = self.orders.record_step(next, None).await?;
+        }
         let outcome = if completes {
             TreasuryState::Completed
         } else {
@@ -59,7 +68,8 @@ impl Treasury {
         }
         let is_as_asked = match order.state {
             // Its payment has been refused already.
-            TreasuryState::AwaitingIssuer => true,
+            TreasuryState::AwaitingIssuer if to.is_some() && order.problem.is_some() => true,
+            TreasuryState::AwaitingIssuer => return Err(unrecorded(Decision::Overtaken)),
             TreasuryState::Paying { .. } => to.is_some() && order.remark == remark,
             _ => order.state == outcome && order.remark == remark,
         };

@@ -1,7 +1,9 @@
 //! While an order awaits the issuer's decision, each firm watches the other. For money on the ledger, neither takes the other's word.
 
 use trellis_books::Money;
-use trellis_books::records::{Claim, Reason, TreasuryKind, TreasuryOrder, TreasuryState};
+use trellis_books::records::{
+    Claim, Reason, ReviewState, TreasuryKind, TreasuryOrder, TreasuryState,
+};
 use trellis_books::rows::IntentState;
 
 use super::Treasury;
@@ -20,9 +22,13 @@ impl Treasury {
         let by_the_books = self.books.look(move |rows| match payment {
             Some(paid) => (rows.tables.left_of(Claim::RefundReceived(paid)) == 0)
                 .then_some(TreasuryState::Rejected),
-            None => match rows.tables.intents.get(&id)?.state {
+            None => match rows.tables.intents.get(&id)?.state.clone() {
                 IntentState::Open | IntentState::Paying => None,
-                IntentState::Paid(_) => Some(TreasuryState::Completed),
+                IntentState::Paid(it) => {
+                    let review = it.review.and_then(|id| rows.tables.reviews.get(&id));
+                    let is_free = review.is_none_or(|it| it.state == ReviewState::Allowed);
+                    is_free.then_some(TreasuryState::Completed)
+                }
                 IntentState::Cancelled => Some(TreasuryState::Cancelled),
                 IntentState::Expired => Some(TreasuryState::Expired),
             },

@@ -33,6 +33,8 @@ pub struct Treasury {
     pub intake: Intake,
     pub orders: Arc<Orders>,
     pub remittances: Arc<Remittances>,
+    /// Those for whom it places orders.
+    pub customers: Vec<String>,
 }
 
 impl Treasury {

@@ -80,6 +80,9 @@ impl Treasury {
     /// Nothing is paid to a partner, or asked of it, unless it says that it keeps a reserve.
     pub(super) async fn begin(&self, order: &TreasuryOrder) -> Reply<TreasuryOrder> {
         let begun = async {
+            if !self.customers.contains(&order.customer.to_string()) {
+                return Err(Reason::UnknownCustomer.into());
+            }
             let issuer = order.partner.as_str();
             let to = self
                 .remittances
