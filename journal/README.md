@@ -19,6 +19,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [results-of-the-first-target](results-of-the-first-target.md) | No decision: the figures of `90190b1`, with a machine for each node |
 | [towards-the-scheme](towards-the-scheme.md) | No decision: what 20,000 a second through gateways asks for, beside what is reached, and what is left out |
 | [release-0.2.0](release-0.2.0.md) | No decision: each aim beside what 0.2.0 reached, and what was left out |
+| [the-scheme-on-separate-machines](the-scheme-on-separate-machines.md) | No decision: on 130 validators the scheme misses its waits, also at 5,000 a second |
 | [meridian-with-room](meridian-with-room.md) | No decision: at full size the node is slower than `5c0b2fb9` only when it is short of processors |
 | [earlier-scaling](earlier-scaling.md) | No decision: what a validator paid in networks of 14 to 1,000, before the certified ballots |
 
