@@ -61,6 +61,64 @@ func moneyFollowsANumberAtOnce(t *trial) {
 	g.reconciles()
 }
 
+// A saved payee's number changes hands under load, its name changes, and both firms' books are put back. Firm c claims no numbers.
+func aTokenPaysItsPersonOrNobody(t *trial) {
+	var overheard atomic.Bool
+	a, b, _ := t.withPartner(four, func(_ *partner, _ string, request object) any {
+		if strings.Contains(fmt.Sprint(request), movingNumber[1:]) {
+			overheard.Store(true)
+		}
+		return nil
+	})
+	b.edit(func(text string) string { return withSetting(text, "phone_prefixes = ['+2547']") })
+	a.funded("maria", t.Nodes[2])
+	wanjiru := object{"name": "Wanjiru Kamau", "phone": movingNumber}
+	b.create("saved", wanjiru)
+	restoreB, restoreA := b.takeImage(), a.takeImage()
+	found := await("the number was found", func() reply { return a.call("GET /v1/payees/"+movingNumber+"?from=maria", nil) }, isOK)
+	require(len(found.Payees) == 1 && has(found, "Wa*** K***") && !has(found, "Wanjiru") && !has(found, "saved"), "the look-up gave %v", found)
+	body := object{"from": "maria", "amount": "0.01", "asset": "USD", "firm": "b", "to": movingNumber, "payee_token": found.Payees[0].PayeeToken}
+	var confirmed atomic.Uint64
+	pay := func(key any) answered {
+		request := fmt.Sprint("POST /v1/remittances#", key)
+		r := a.insist(request, body)
+		if r.Status == "confirmed" {
+			confirmed.Add(1)
+		}
+		return answered{request, body, r}
+	}
+	var answers []answered
+	gets := func(code, when string) {
+		r := pay(when)
+		require(r.Code == code && r.Unpaid == (code != ""), "%s, the token got %v", when, r.reply)
+		answers = append(answers, r)
+	}
+	meanwhile(4, func(n uint64) { pay(n); time.Sleep(100 * time.Millisecond) }, func() {
+		gets("", "at first")
+		b.create("saved", object{"phone": nil})
+		gets("payee_changed", "with no holder")
+		b.create("namesake", wanjiru)
+		gets("payee_changed", "with a new holder")
+		restoreB()
+		r := await("the restored firm answered", func() reply { return a.call("POST /v1/remittances#lost", body) }, hasEnded)
+		require(r.Status != "confirmed", "restored books paid a number's old holder")
+		b.create("saved", object{"name": wanjiru["name"], "phone": nil})
+		b.create("namesake", wanjiru)
+		gets("payee_changed", "lost")
+		b.create("namesake", object{"phone": nil})
+		b.create("saved", object{"name": "Wanjiru Kamau-Otieno", "phone": movingNumber})
+		gets("payee_changed", "with a new name")
+		b.create("saved", wanjiru)
+		restoreA()
+		gets("", "after both restores")
+	})
+	a.repeats(answers...)
+	t.awaitBooks(a, b)
+	b.requireBalance("saved", "USD", confirmed.Load(), "in the end")
+	b.requireBalance("namesake", "USD", 0, "in the end")
+	require(!overheard.Load(), "a partner that serves no numbers heard one")
+}
+
 // A desk's price rises again and again, at either of two twins, while remittances without a quote go through it.
 func anOldPriceEndsWithItsChange(t *trial) {
 	a, b, _ := t.withPartner(four, nil)

@@ -72,6 +72,7 @@ var entries = []entry{
 	{"gateway-receipt", aReceiptProvesOnePayment, false},
 	{"gateway-wind-up", aSponsoredFirmIsWoundUp, false},
 	{"gateway-numbers", moneyFollowsANumberAtOnce, false},
+	{"gateway-payee-token", aTokenPaysItsPersonOrNobody, false},
 	{"gateway-price", anOldPriceEndsWithItsChange, false},
 	{"gateway-approval", aPayoutWaitsForASecondToken, false},
 	{"partner-recall", restoredBooksTakeNoPartnersWord, false},
