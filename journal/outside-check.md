@@ -5,6 +5,79 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 `trellis-lab node` that takes faults on standard input, which `docs/lab.md` now describes.
 [PROMISES.md](../outside-check/PROMISES.md) lists the promises, and those that it cannot see.
 
+## The verdicts for 0.2.0, 9 January 2027
+
+This checks the gateway's faster writer, saves and remittances, and what is new: treasury orders, the look-up by phone number, and reloading. It was done by a model that wrote none of the programs' code.
+**No new bug was found. L2 and L19 are still broken by [bug 146](bug-145-146-149-slow-disks.md), and L4 by [bug 46](bug-46-a-needed-node-with-amnesia.md).** So is A1 for reads, by [bug 190](bug-190-a-lagging-copy-denies-a-remittance.md), at which no run here aimed.
+Within the margins, no run forked, lost a confirmed payment, paid a key twice, changed a final answer or left a wrong balance.
+
+The runs shared 12 cores of a machine whose load was 15 to 130. All data was in memory. Two builds were merges of work that was not yet on one branch, and were not kept.
+*The first merge* was `8ea9edfd` with treasury orders and the node's hashing in lanes. *The second* had the look-up, the new saves and all the node's work on speed, and no treasury.
+
+| Check | Commit | Seed | Result |
+| --- | --- | --- | --- |
+| Through the gateways, on `quick`: 283,918 keys, 56 faults, 8 setbacks of books | `abd70a10` | 1067485094 | All 23 held |
+| The same: 217,148 keys, 56 faults, 8 setbacks | The second merge | 2263886260 | All 23 held |
+| One round of the same: 83,188 keys, 4 setbacks | `99279f3e` | 3134190380 | All 23 held |
+| The same: 84,964 keys | `eace2352` | 1593656639 | All 23 held |
+| 41 trials | `abd70a10` | | All held |
+| 50 trials with the SDK's, and `overload`, `gateway-floods`, `partner-flood` and `upgrade-together` from `5c0b2fb9` | `99279f3e` | | All held |
+| The same, with `gateway-payee-token` | `eace2352` | | All held |
+| `-hold 2s` on `small`: 108,784 payments | `99279f3e` | 2553282488 | All 35 held |
+| `-mishaps` on `small`: 54,927 payments | `99279f3e` | 2325046526 | All 32 held |
+| An outsider's harness: 28 scenarios | The first merge | 29292 and 14398 | 26 held, 1 is bug 46, and 1 goes beyond the margins |
+| The same: 12 runs | `99279f3e` | 30926, 8581 and 14626 | 10 held, 1 is bug 146, and 1 goes beyond the margins |
+| The same: 4 scenarios | `eace2352` | 20779 | All held |
+
+In the two large runs, gateways were ready 0.7 to 1.9 s after a standby's promotion, 1.4 to 18 s after a restore, and 12 to 36 s after the database was emptied. Lost keys were asked again 17,853 times, and always got their first answer.
+
+Each verdict names the last commit on which it was reached. "Held" speaks of these runs, and clears no other [known issue](../docs/known-issues.md).
+
+| Ids | What they promise | Verdict | Commit |
+| --- | --- | --- | --- |
+| S1 to S15 | No fork, confirmed payments last, outputs are spent once, reads and final answers are true, and the bytes are the protocol's | Held | `99279f3e` |
+| S16, S27 | An honest node never contradicts itself, and notices lost votes | Held. Rotten votes were aimed at only on the first merge | `99279f3e` |
+| S17 to S20, S22 to S26 | Receipts, trust edits, damage, restarts, archives, spending anywhere, submissions and clocks | Held, with archives in folders | `99279f3e` |
+| S21 | A node stops at a fork, and refuses another's folder | Held: all eight nodes stopped. But [bug 197](bug-197-a-watcher-outlives-a-fork.md) is a race that has only been narrowed, so one run proves little | `99279f3e` |
+| L1 | Five seconds, at 6,000 a second on 130 validators | **Not checked** at full size. Held at that rate among seven firms | `99279f3e` |
+| L2, L19 | The same while nodes crash, lag or lie, and closes do not stall | **Broken: bug 146.** At 500 ms a sync the p99 is 11.3 s, and the longest gap 6.5 s. Held in crashes and beside liars, where the slowest took 1.1 s | `99279f3e` |
+| L3 | The same after a blackout | Held among seven firms, also at 6,000 a second | `99279f3e` |
+| L4 | An honest quorum always goes on | **Broken: bug 46.** Held through relays and flapping links | The first merge |
+| L5, L8 to L10 | Every payment gets a final answer. A returning node verifies what it fetches, slows nobody, and recovers from a bad disk | Held | `99279f3e` |
+| L6 | No payment is lost from its lane | Held | The first merge |
+| L7 | A node resyncs fast | **Not checked** for a long absence. Held on a thin link | The first merge |
+| L11, L12, L21 | A cut-off or overloaded node says so in time, and keeps its payments | Held. An overload of the ledgers held no client over 1.5 s | `99279f3e` |
+| L13 to L16, L18, L20, L22 | Nothing crashes a node, edits take effect, an idle network rests, reads go on, tokens and bounds count, no firm is needed, and only members link | Held | `99279f3e` |
+| L17 | Upgrades | Held for all nodes together, and an old program stops. One by one is not promised for this release | `99279f3e` |
+| W1 to W4 | A wallet pays once, gets a true answer, and accepts and signs only what it should | Held, for the Rust wallet and the SDK | `eace2352` |
+| G1 to G7, G9 to G15 | Once for a key, deposits, seals, remittances, webhooks, true answers and books, scopes, the gate, reviews, refunds, the audit log and seeds | Held. A1 has replaced G8 | `eace2352` |
+| G16 | Floods hold up no customer | Held for strangers and dust (p99 338 to 345 ms), and for a partner (344 to 473 ms; 350 to 540 in an earlier run). Bug 184 was not aimed at | `eace2352` |
+| A1 | Every earlier answer after a restore, failover or copy, with no operator | Held for keys. **Broken for reads: bug 190** is open | `eace2352` |
+| A2, A3, A5, A6 | Transfers settle whole and once, balances add up, erased details stay gone, and a whole balance can be spent | Held | `eace2352` |
+| A4 | Rivals and partners learn no customer | Held in that no id or name is in a ledger or an offer. Linking payments was **not checked** | `eace2352` |
+
+| Guide | Promise | Verdict | Commit |
+| --- | --- | --- | --- |
+| [Merchants](../docs/gateway/merchants.md) | Its four promises on requests, holds, refunds and expiry | Held | `eace2352` |
+| [Payouts](../docs/gateway/payouts.md) | No row is paid twice, or after an answered pause. Statuses are true. A second token approves, and an unsound request moves nothing | Held | `eace2352` |
+| | Other payments go first | **Not checked** | |
+| [Treasury](../docs/gateway/treasury.md) | Its four promises on orders | Held, with a copy beside each gateway and ten restores | `eace2352` |
+| | The same beside a lying firm. Expiry, and low balances | **Not checked** | |
+| [Directory](../docs/gateway/directory.md) | A token pays its person or nobody, also after restores. A look-up masks the name, and a firm without prefixes hears no number | Held | `eace2352` |
+| | Believed prefixes, the daily limits, a token after a new seed, and the best price | **Not checked** | |
+| [Running](../docs/gateway/running.md#reloading) | A reload revokes a token for good, also in a stall and at a twin. It fails no request, and a bad file changes nothing | Held | `eace2352` |
+| | It renews certificates, and changes rules and partners | **Not checked** | |
+| [Payments](../docs/gateway/payments.md), [Remittances](../docs/gateway/remittances.md) | No money follows an old phone number or price, also at a twin. Orders in bulk, and receipts | Held | `eace2352` |
+
+**What the check missed, or got wrong.**
+
+- On `quick`, the second firm's gateways list their own validator twice, and no other node. In the first large run that validator withheld messages, about half of the firm's calls got `try_later` for six minutes, and one block took 227 s.
+  Nothing is promised to a gateway whose only node lies. But `progress` held all the same, since it bounds waits only after a fault has ended. So it would also miss such a delay at a gateway that has an honest node.
+- The outsider reported L1 beside bug 146, for one payment. That fell due 15 ms before the calm window ended and the disks became slow.
+- `gateway-access` and the first `gateway-treasury` failed for want of the scope `treasury`, or of bodies for its routes. They have those now, and no assertion changed.
+- `gateway-payee-token` was twice run by mistake on programs that lacked that scope or the look-up, and could not start.
+- The large runs have no phone numbers, treasury orders, reloads or changes of price. Only the trials do, on SQLite and with a few clients.
+
 ## The verdicts with books in memory, payouts and merchants, 8 January 2027
 
 This checks posting in memory, orders in bulk, batched webhooks, prices sent ahead, payouts, merchants' payments, erasure, receipts and sponsored firms. At the nodes it checks early listing, and admission without a controller.
