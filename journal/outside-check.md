@@ -8,7 +8,7 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 ## The verdicts for 0.2.0, 9 January 2027
 
 This checks the gateway's faster writer, saves and remittances, and what is new: treasury orders, the look-up by phone number, and reloading. It was done by a model that wrote none of the programs' code.
-**No new bug was found. L2 and L19 are still broken by [bug 146](bug-145-146-149-slow-disks.md), and L4 by [bug 46](bug-46-a-needed-node-with-amnesia.md).** So is A1 for reads, by [bug 190](bug-190-a-lagging-copy-denies-a-remittance.md), at which no run here aimed.
+**These runs found no new bug, but the last through the gateways did not finish. L2 and L19 are still broken by [bug 146](bug-145-146-149-slow-disks.md), and L4 by [bug 46](bug-46-a-needed-node-with-amnesia.md).** So is A1 for reads, by [bug 190](bug-190-a-lagging-copy-denies-a-remittance.md), at which no run here aimed.
 Within the margins, no run forked, lost a confirmed payment, paid a key twice, changed a final answer or left a wrong balance.
 
 The runs shared 12 cores of a machine whose load was 15 to 130. All data was in memory. Two builds were merges of work that was not yet on one branch, and were not kept.
@@ -20,18 +20,22 @@ The runs shared 12 cores of a machine whose load was 15 to 130. All data was in 
 | The same: 217,148 keys, 56 faults, 8 setbacks | The second merge | 2263886260 | All 23 held |
 | One round of the same: 83,188 keys, 4 setbacks | `99279f3e` | 3134190380 | All 23 held |
 | The same: 84,964 keys | `eace2352` | 1593656639 | All 23 held |
+| The same | `73adbecc` | 3200488993 | **No verdict.** It hung for the reason given below, was stopped, and was not run again |
 | 41 trials | `abd70a10` | | All held |
 | 50 trials with the SDK's, and `overload`, `gateway-floods`, `partner-flood` and `upgrade-together` from `5c0b2fb9` | `99279f3e` | | All held |
 | The same, with `gateway-payee-token` | `eace2352` | | All held |
+| The same, without the two floods | `73adbecc` | | All held |
 | `-hold 2s` on `small`: 108,784 payments | `99279f3e` | 2553282488 | All 35 held |
+| The same: 118,958 payments | `73adbecc` | 2776940664 | All 35 held |
 | `-mishaps` on `small`: 54,927 payments | `99279f3e` | 2325046526 | All 32 held |
 | An outsider's harness: 28 scenarios | The first merge | 29292 and 14398 | 26 held, 1 is bug 46, and 1 goes beyond the margins |
 | The same: 12 runs | `99279f3e` | 30926, 8581 and 14626 | 10 held, 1 is bug 146, and 1 goes beyond the margins |
 | The same: 4 scenarios | `eace2352` | 20779 | All held |
+| The same: 4 scenarios | `73adbecc` | 30686 | All held |
 
 In the two large runs, gateways were ready 0.7 to 1.9 s after a standby's promotion, 1.4 to 18 s after a restore, and 12 to 36 s after the database was emptied. Lost keys were asked again 17,853 times, and always got their first answer.
 
-Each verdict names the last commit on which it was reached. "Held" speaks of these runs, and clears no other [known issue](../docs/known-issues.md).
+Each verdict names the last commit on which its main checks ran. The table above shows which were repeated later. From `eace2352` to `73adbecc`, the gateway changed by some 20 lines that break a cycle of modules. "Held" speaks of these runs, and clears no other [known issue](../docs/known-issues.md).
 
 | Ids | What they promise | Verdict | Commit |
 | --- | --- | --- | --- |
@@ -44,7 +48,7 @@ Each verdict names the last commit on which it was reached. "Held" speaks of the
 | L3 | The same after a blackout | Held among seven firms, also at 6,000 a second | `99279f3e` |
 | L4 | An honest quorum always goes on | **Broken: bug 46.** Held through relays and flapping links | The first merge |
 | L5, L8 to L10 | Every payment gets a final answer. A returning node verifies what it fetches, slows nobody, and recovers from a bad disk | Held | `99279f3e` |
-| L6 | No payment is lost from its lane | Held | The first merge |
+| L6 | No payment is lost from its lane | Held | `73adbecc` |
 | L7 | A node resyncs fast | **Not checked** for a long absence. Held on a thin link | The first merge |
 | L11, L12, L21 | A cut-off or overloaded node says so in time, and keeps its payments | Held. An overload of the ledgers held no client over 1.5 s | `99279f3e` |
 | L13 to L16, L18, L20, L22 | Nothing crashes a node, edits take effect, an idle network rests, reads go on, tokens and bounds count, no firm is needed, and only members link | Held | `99279f3e` |
@@ -61,7 +65,8 @@ Each verdict names the last commit on which it was reached. "Held" speaks of the
 | [Merchants](../docs/gateway/merchants.md) | Its four promises on requests, holds, refunds and expiry | Held | `eace2352` |
 | [Payouts](../docs/gateway/payouts.md) | No row is paid twice, or after an answered pause. Statuses are true. A second token approves, and an unsound request moves nothing | Held | `eace2352` |
 | | Other payments go first | **Not checked** | |
-| [Treasury](../docs/gateway/treasury.md) | Its four promises on orders | Held, with a copy beside each gateway and ten restores | `eace2352` |
+| [Treasury](../docs/gateway/treasury.md) | Its four promises on orders | Held, with a copy beside each gateway and ten restores | `73adbecc` |
+| | A stolen token cannot redirect money. A funding that is under review is not `completed` | **Not checked** by a run. Someone who read the code found both broken | `73adbecc` |
 | | The same beside a lying firm. Expiry, and low balances | **Not checked** | |
 | [Directory](../docs/gateway/directory.md) | A token pays its person or nobody, also after restores. A look-up masks the name, and a firm without prefixes hears no number | Held | `eace2352` |
 | | Believed prefixes, the daily limits, a token after a new seed, and the best price | **Not checked** | |
@@ -73,6 +78,8 @@ Each verdict names the last commit on which it was reached. "Held" speaks of the
 
 - On `quick`, the second firm's gateways list their own validator twice, and no other node. In the first large run that validator withheld messages, about half of the firm's calls got `try_later` for six minutes, and one block took 227 s.
   Nothing is promised to a gateway whose only node lies. But `progress` held all the same, since it bounds waits only after a fault has ended. So it would also miss such a delay at a gateway that has an honest node.
+  The run on `73adbecc` drew the same liar. That firm's confirmed payments fell to about one a second, and one block got `try_later` 80 times in 18 minutes. The check ends a lie only after that block is answered, so it hung.
+  That the liar alone caused this is likely, and was not traced. The check should give each gateway a node of another firm.
 - The outsider reported L1 beside bug 146, for one payment. That fell due 15 ms before the calm window ended and the disks became slow.
 - `gateway-access` and the first `gateway-treasury` failed for want of the scope `treasury`, or of bodies for its routes. They have those now, and no assertion changed.
 - `gateway-payee-token` was twice run by mistake on programs that lacked that scope or the look-up, and could not start.
