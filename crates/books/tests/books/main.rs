@@ -15,3 +15,4 @@ mod requests_and_holds_are_paid_in_time_or_never;
 mod rules_hold_at_every_copy;
 mod scene;
 mod stolen_keys_stop_no_posting;
+mod stored_logs_post_as_they_did;
