@@ -83,7 +83,7 @@ for (const [kind, own, other] of [["PostgreSQL", "north", "east"], ["SQLite", "e
     before(async () => {
       [firm, partner, transfers] = [firms[own], firms[other], []];
       await firm.addCustomer("maria", { name: "Maria Lopez", phone: "+12025550101" }, { USD: "100" });
-      await Promise.all([firm.addCustomer("ben"), partner.addCustomer("school", { name: "Lakeside" })]);
+      await Promise.all([firm.addCustomer("ben"), partner.addCustomer("school", { name: "Lakeside School, Ltd." })]);
       for (const amount of ["1", "2", "3"]) transfers.push(await firm.settle("/v1/payments", { from: "maria", to: "ben", amount, asset: "USD", reference: "rent" }, { key: `rent-${amount}` }));
       const { quote, amount } = await firm.call("POST", "/v1/quotes", { received_amount: "5000", asset: "USD", payee_asset: "KES" });
       sent = await remit({ quote, amount, beneficiary: SCHOOL, details: { purpose: "fees" } });

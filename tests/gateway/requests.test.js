@@ -83,7 +83,8 @@ for (const [kind, own, other] of [["PostgreSQL", "north", "east"], ["SQLite", "e
     test("a statement has the whole of a name that does not fit its element", async () => {
       await firm.addCustomer("gus", { name: "Gus" }, { USD: "1" });
       const [family, given] = [`Kamau ${"k".repeat(90)}`, `Wanjiru ${"w".repeat(90)}`];
-      await remit({ from: "gus", beneficiary: person(family, given) });
+      await partner.addCustomer("unnamed");
+      await remit({ from: "gus", to: "unnamed", beneficiary: person(family, given) });
       assert.equal(elements(await statement("gus"), "Ustrd").join(""), `Full name: ${given} ${family}`);
     });
 

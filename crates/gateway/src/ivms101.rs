@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 
 use crate::clock::{now_ms, timestamp};
 use crate::error::{ApiError, ErrorCode};
-use crate::typed::names_agree;
+use crate::names::names_agree;
 
 /// The standard sets no bound on its lists, and a partner's announcements are stored before anything is paid.
 const MAX_PERSON_BYTES: usize = 2_048;
@@ -312,18 +312,27 @@ impl Person {
         })
     }
 
-    /// Whether any of its names can be the same person's as `name`.
-    pub fn answers_to(&self, name: &str) -> bool {
+    /// Each of its names, and whether that agrees with `name`.
+    pub fn compare_names(&self, name: &str) -> Vec<(String, bool)> {
         let legal = (self.legal_person.iter()).flat_map(|person| &person.name.name_identifier);
         let natural = (self.natural_person.iter()).flat_map(|person| &person.name.name_identifier);
-        // Both orders, for the scripts in which a name is written without spaces.
-        let natural = natural.flat_map(|it| {
-            let family = &it.primary_identifier.0;
+        let natural = natural.map(|it| {
             let given = it.secondary_identifier.as_ref().map_or("", |it| &it.0);
-            [format!("{given} {family}"), format!("{family} {given}")]
+            (given, &it.primary_identifier.0)
         });
-        let mut own = natural.chain(legal.map(|it| it.legal_person_name.0.clone()));
-        own.any(|own| names_agree(&own, name))
+        let compare = |(given, family)| {
+            // Both orders, for the scripts in which a name is written without spaces.
+            let (own, turned) = (format!("{given} {family}"), format!("{family} {given}"));
+            let agrees = names_agree(&own, name) || names_agree(&turned, name);
+            (own, agrees)
+        };
+        let all = natural.chain(legal.map(|it| ("", &it.legal_person_name.0)));
+        all.map(compare).collect()
+    }
+
+    /// Whether any of its names agrees with `name`.
+    pub fn answers_to(&self, name: &str) -> bool {
+        self.compare_names(name).iter().any(|(_, agrees)| *agrees)
     }
 
     /// Whether it has an element such as `dateAndPlaceOfBirth`.

@@ -21,6 +21,7 @@
 //! | `partner_api` | Answers them, as a payee's firm and as an exchange desk |
 //! | `ivms101` | Describes a remittance's sender and payee, in the travel rule's standard form |
 //! | `typed` | Reads phone numbers, searches and names as people type them |
+//! | `names` | Says whether two spellings are of one name, or of one bank reference |
 //! | `phone_prefix` | Reads the beginnings of phone numbers, by which firms say whom they serve |
 //! | `sheet` | Reads CSV as spreadsheets save it, and makes text safe for them |
 //! | `camt053` | Writes a customer's statement as an ISO 20022 message |
@@ -60,6 +61,7 @@ mod metrics;
 mod model;
 mod money;
 mod moving;
+mod names;
 mod office;
 mod operator;
 mod orders;

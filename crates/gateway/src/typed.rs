@@ -1,7 +1,5 @@
 //! Text as people type and paste it, and what it stands for in the books.
 
-use std::collections::BTreeSet;
-
 use unicode_normalization::UnicodeNormalization;
 
 /// Changes the order in which the text around it is shown: Unicode's `Bidi_Control`, and the two separators that end it.
@@ -69,15 +67,6 @@ pub fn readings(search: &str) -> Vec<String> {
     readings.into_iter().flatten().collect()
 }
 
-/// Whether two names can be one person's: every word of one is in the other, or they differ only in their spaces.
-/// Case, accents, punctuation and the order of the words do not count.
-pub fn names_agree(one: &str, other: &str) -> bool {
-    let (one, other) = (words(one), words(other));
-    let (these, those) = (BTreeSet::from_iter(&one), BTreeSet::from_iter(&other));
-    let overlap = these.is_subset(&those) || those.is_subset(&these);
-    !one.is_empty() && !other.is_empty() && (overlap || one.concat() == other.concat())
-}
-
 /// Enough for someone who knows the name to recognize it: `Wanjiru Kamau` becomes `Wa*** K***`. It shows no word's length, no
 /// middle name, and never more than half of a word.
 pub fn masked(name: &str) -> String {
@@ -92,13 +81,6 @@ pub fn masked(name: &str) -> String {
         .into_iter()
         .flatten();
     Vec::from_iter(shown.zip([2, 1]).map(start)).join(" ")
-}
-
-fn words(name: &str) -> Vec<String> {
-    let is_accent = |letter| matches!(letter, '\u{300}'..='\u{36f}' | '\'' | '\u{2019}');
-    let plain = String::from_iter(name.nfkd().filter(|letter| !is_accent(*letter))).to_uppercase();
-    let words = plain.split(|letter: char| is_blank(letter) || letter.is_ascii_punctuation());
-    Vec::from_iter(words.filter(|word| !word.is_empty()).map(String::from))
 }
 
 #[cfg(test)]
@@ -135,22 +117,6 @@ mod tests {
             ("-", "***"),
         ] {
             assert_eq!(masked(name), shown);
-        }
-    }
-
-    #[test]
-    fn names_agree_however_they_are_written_and_not_when_a_word_differs() {
-        for (one, other, agree) in [
-            ("María López", "LOPEZ, Maria", true),
-            ("Maria Lopez", "Maria Elena Lopez-Diaz", true),
-            ("Seán O'Brien", "Sean OBrien", true),
-            ("王 小明", "王小明", true),
-            ("Maria Lopez", "Mario Lopez", false),
-            ("Maria Elena Lopez", "Maria Luisa Lopez", false),
-            ("राम", "रमा", false),
-            ("-", "Maria Lopez", false),
-        ] {
-            assert_eq!(names_agree(one, other), agree, "{one} and {other}");
         }
     }
 }

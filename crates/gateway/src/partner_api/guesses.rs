@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, RandomState};
 
 use parking_lot::Mutex;
 
-const MOST_WRONG: u8 = 10;
+const MOST_WRONG: usize = 10;
 /// Customers share this many counters, which bounds the memory.
 const COUNTERS: u64 = 1 << 20;
 
@@ -14,23 +14,32 @@ const COUNTERS: u64 = 1 << 20;
 #[derive(Default)]
 pub struct Guesses {
     hasher: RandomState,
-    /// With the day that they are of.
-    wrong: Mutex<(u64, HashMap<u32, u8>)>,
+    /// The hashes of the wrong names, with the day that they are of. The same name again tells nothing, and counts once.
+    wrong: Mutex<(u64, HashMap<u32, Vec<u32>>)>,
 }
 
 impl Guesses {
-    /// Whether the partner may learn if its guess `is_right`.
-    pub fn admit(&self, day: u64, customer: &str, is_right: bool) -> bool {
+    /// Whether the partner may learn if any of a beneficiary's `names` is right. Each comes with whether it is. There must be
+    /// room for all to be wrong, or this answer would itself tell.
+    pub fn admit(&self, day: u64, customer: &str, names: &[(String, bool)]) -> bool {
         let counter = (self.hasher.hash_one(customer) % COUNTERS) as u32;
-        let mut wrong = self.wrong.lock();
-        if wrong.0 != day {
-            *wrong = (day, HashMap::new());
+        let mut all = self.wrong.lock();
+        if all.0 != day {
+            *all = (day, HashMap::new());
         }
-        let may_learn = wrong.1.get(&counter).is_none_or(|it| *it < MOST_WRONG);
-        if may_learn && !is_right {
-            *wrong.1.entry(counter).or_default() += 1;
+        if all.1.get(&counter).map_or(0, Vec::len) + names.len() > MOST_WRONG {
+            return false;
         }
-        may_learn
+        for (name, _) in names.iter().filter(|(_, is_right)| !is_right) {
+            let (wrong, hash) = (
+                all.1.entry(counter).or_default(),
+                self.hasher.hash_one(name) as u32,
+            );
+            if !wrong.contains(&hash) {
+                wrong.push(hash);
+            }
+        }
+        true
     }
 }
 
@@ -43,7 +52,7 @@ mod tests {
         let guesses = Guesses::default();
         let admitted = |day, is_right| {
             (0..99)
-                .filter(|_| guesses.admit(day, "ann", is_right))
+                .filter(|it| guesses.admit(day, "ann", &[(format!("{it}"), is_right)]))
                 .count()
         };
         let tries = [(1, true), (1, false), (1, true), (2, true)];
@@ -51,5 +60,16 @@ mod tests {
             tries.map(|(day, is_right)| admitted(day, is_right)),
             [99, 10, 0, 99]
         );
+    }
+
+    #[test]
+    fn each_wrong_alias_counts_once_also_beside_the_right_name() {
+        let guesses = Guesses::default();
+        let admit = |names: &str| {
+            let names = Vec::from_iter(names.chars().map(|it| (it.into(), it == 'R')));
+            guesses.admit(1, "ann", &names)
+        };
+        let tries = ["Rabcdefghij", "Rabcd", "Rabcd", "Refghi", "efghij", "R"];
+        assert_eq!(tries.map(admit), [false, true, true, true, false, true]);
     }
 }

@@ -156,10 +156,10 @@ impl Naming {
     /// Fails unless `firm` may learn whether the beneficiary that it has `named` is the customer with that `name`.
     pub fn admit_guess(&self, firm: &str, customer: &str, name: &str, named: &Person) -> Reply<()> {
         let guesses = &self.rations(firm)?.guesses;
-        match guesses.admit(now_ms() / DAY_MS, customer, named.answers_to(name)) {
+        match guesses.admit(now_ms() / DAY_MS, customer, &named.compare_names(name)) {
             true => Ok(()),
             false => Err(ErrorCode::TooManyLookUps.because(
-                "this firm has given too many wrong names for that payee today; wait until midnight UTC, or name no beneficiary",
+                "this firm may try 10 wrong names for one payee in a day, and each alias counts; give fewer names, wait until midnight UTC, or name no beneficiary",
             )),
         }
     }

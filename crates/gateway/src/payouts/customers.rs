@@ -10,7 +10,7 @@ use super::file::File;
 use crate::books::Contact;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::model::{PayoutItem, id_or_phone, is_phone};
-use crate::typed::names_agree;
+use crate::names::names_agree;
 
 impl Payouts {
     /// An error names the first row that is wrong.
