@@ -29,7 +29,7 @@ async function serveWest(network) {
   const answer = async ({ ask, prices }) => {
     if (ask) return Promise.all(ask.map((it) => (it.quote ? west.quote(it.quote) : west.offer())));
     const list = [KES, 999].map((sells) => ({ buys: USD, sells, tariff: { rate: 1e9, fee: 0 } }));
-    return prices ? sleep(500, { changed: 1, prices: list }) : { key: randomHex(32), account: rival.tag };
+    return prices ? sleep(500, { changed: 1, prices: list }) : { key: randomHex(32), account: rival.tag, version: 1 };
   };
   const serve = async ({ message, signature }) => rival.seal(bytes([1], hex(signature)), { Ok: await answer(JSON.parse(message)) });
   const server = createServer((call, reply) => json(call).then(serve).then((sealed) => reply.end(JSON.stringify(sealed)), () => reply.destroy()));

@@ -58,7 +58,7 @@ export class LyingPartner {
     const { message, signature, certificate } = await json(call);
     const { ask } = JSON.parse(message);
     const answers = ask?.map(async (question) => ({ Ok: await this.#answer(certificate.firm, question) }));
-    const reply = answers ? await Promise.all(answers) : { key: randomHex(32), account: this.rival.tag };
+    const reply = answers ? await Promise.all(answers) : { key: randomHex(32), account: this.rival.tag, version: 1 };
     return this.rival.seal(bytes([1], hex(signature)), { Ok: reply });
   }
 
@@ -71,7 +71,7 @@ export class LyingPartner {
     }
     const sender = rival.accountOf(firm, offer.initiator);
     const moves = movesOf(sender, offer.path);
-    const ids = [moves.slice(0, 1), moves].map((some) => rival.transferId(offer, sender, some));
+    const ids = [moves.slice(0, 1), moves].map((some) => rival.transferId(offer, sender, some, firm));
     this.thefts.push(...ids.map((id) => ({ kind: "takes the price and pays nothing", id })));
     await rival.submit(await rival.append(ids.map((id) => authorization(id, sender))));
     return { authorized: null };

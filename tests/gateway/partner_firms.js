@@ -1,7 +1,15 @@
 // What the tests of dealings between firms share.
 
 import { once } from "node:events";
+import { readFile } from "node:fs/promises";
+import { createServer as createHttpServer } from "node:http";
 import { connect, createServer } from "node:net";
+import { join } from "node:path";
+import { json } from "node:stream/consumers";
+
+import { http } from "./firms.js";
+import { trellis } from "./processes.js";
+import { Rival, randomHex } from "./rival.js";
 
 /** An IVMS101 person with a legal name, and any aliases. */
 export const person = (...names) => ({
@@ -41,4 +49,24 @@ export async function relayTo(site, url) {
   await once(server.listen(port, "127.0.0.1"), "listening");
   site.onClose(() => server.close());
   return { url: `http://127.0.0.1:${port}`, hold: () => (opened = gate()).open };
+}
+
+/** Stands for `firm` among another's partners. Each envelope goes to its `handle`, with a function that passes it on and gives the reply. */
+export async function frontOf(site, { name, gateways: [{ partnerUrl }] }) {
+  const port = site.ports(1);
+  const front = { name, gateways: [{ partnerUrl: `http://127.0.0.1:${port}` }], handle: (_, passOn) => passOn() };
+  const answer = (body) => front.handle(body, () => http(`${partnerUrl}/partner/v1`, { method: "POST", body }));
+  const server = createHttpServer((call, reply) => json(call).then(answer).then(({ status, body }) => reply.writeHead(status).end(JSON.stringify(body)), () => reply.destroy()));
+  await once(server.listen(port, "127.0.0.1"), "listening");
+  site.onClose(() => server.close().closeAllConnections());
+  return front;
+}
+
+/** A link to `firm` under a new certificate for `name`, such as that firm's admin or its sponsor's can make. */
+export async function speakAs(name, firm) {
+  const { site, network } = firm;
+  const [setting, file] = [{ name, seed: randomHex(32), network: network.hash }, join(site.folder, `${randomHex(8)}.json`)];
+  const [key, admin] = [new Rival(setting).key.toString("hex"), join(network.dir, `admin/${name.split(".").at(-1)}.key`)];
+  await trellis("gateway", "certify", "--network", network.hash, "--firm", name, "--gateway-key", key, "--key", admin, "--out", file);
+  return new Rival({ ...setting, certificate: JSON.parse(await readFile(file)) }).linkTo(firm.name, firm.gateways[0].partnerUrl);
 }

@@ -122,8 +122,10 @@ test("offers that are never paid buy no more names than look-ups would, and thei
   const kept = async (text) => (await east.database.query(`SELECT id FROM personal_details WHERE details LIKE '%${text}%'`)).length;
   assert.equal(await kept("never paid"), 20);
   const references = (await Promise.all(offers)).map(({ offer }) => liar.rival.transferId(offer, liar.rival.account, movesOf(liar.rival.account, offer.path)).slice(0, 32));
-  references.push((await entryOf(east, "bob", await remit(north, east))).reference);
-  assert.deepEqual(await linkTo(east).askAll(references.map((beneficiary) => ({ beneficiary }))), Array(21).fill({ Ok: "not_yet" }));
+  const others = await remit(north, east);
+  references.push((await entryOf(east, "bob", others)).reference);
+  const ids = [...(await Promise.all(offers)).map(({ offer }) => offer.announcement.id), others.id.slice("pay_".length)];
+  assert.deepEqual(await linkTo(east).askAll(references.map((reference, place) => ({ beneficiary: { reference, id: ids[place] } }))), Array(21).fill({ Ok: "not_yet" }));
   await eventually("they are deleted", async () => (await kept("never paid")) === 0);
 });
 

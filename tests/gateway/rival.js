@@ -26,6 +26,7 @@ export const randomHex = (length) => randomBytes(length).toString("hex");
 export const [u16, u32] = [2, 4].map((length) => (number) => u64(number).subarray(0, length));
 const text = (string) => bytes(u32(Buffer.byteLength(string)), string);
 const list = (items) => bytes(u32(items.length), ...items);
+const hashOf = (domain, ...parts) => bytes(blake3(bytes(...parts), { key: Buffer.from(`trellis/${domain}`.padEnd(32, "\0")) }));
 const encodeMoves = (moves) => list(moves.map(([from, to, { asset, units }]) => bytes(hex(from), [0], hex(to), u16(asset), u64(units))));
 
 /** Those of an offer's `path`, each as its two accounts and its money. */
@@ -93,9 +94,11 @@ export class Rival {
     return Promise.any(this.nodes.map((node) => http(`${node}/v1/payments`, { method: "POST", body: { payment } })));
   }
 
-  transferId({ append, place, expires_ms }, initiator, moves) {
+  /** `firm` is the one that made the offer. */
+  transferId({ append, place, expires_ms, binding }, initiator, moves, firm = this.name) {
     const extension = bytes(hex(append), u16(place), hex(initiator), encodeMoves(moves));
-    return this.digest("payment", [2, 0, 0, 0, 0, 0], u64(expires_ms), u16(extension.length), extension).toString("hex");
+    const reference = binding ? hashOf("gateway-reference", text(firm), hex(binding)) : [];
+    return this.digest("payment", [2, 0, 0, 0, 0, reference.length], u64(expires_ms), reference, u16(extension.length), extension).toString("hex");
   }
 
   /** Of a transfer that it has not initiated. */
@@ -130,7 +133,7 @@ export class Rival {
   }
 
   digest(domain, ...parts) {
-    return bytes(blake3(bytes(hex(this.network), ...parts), { key: Buffer.from(`trellis/${domain}`.padEnd(32, "\0")) }));
+    return hashOf(domain, hex(this.network), ...parts);
   }
 
   #act(act) {

@@ -1,30 +1,32 @@
-// A remittance pays the person whom its sender meant, or nobody. North sends, east has the payees, and south is the desk.
+// A remittance pays the person whom its sender meant, or nobody. A firm that north sponsors sends, east has the payees, and south is the desk.
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { Firm } from "./firms.js";
-import { outcome, person } from "./partner_firms.js";
-import { Site, clearOfMidnight, sqliteFile, startNetwork } from "./processes.js";
+import { frontOf, gate, outcome, person, speakAs } from "./partner_firms.js";
+import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork } from "./processes.js";
+import { randomHex } from "./rival.js";
 
-let site, network, north, east, south;
+let site, network, shop, east, south, toEast, toSouth;
 let numbers = 0;
 
 before(async () => {
   site = await Site.open();
   network = await startNetwork(site);
   const firm = (name, options) => new Firm(site, network, name, sqliteFile(site, name), options);
-  north = firm("north", { remittances: 'default_desk = "south"', compliance: 'approval_above = { USD = "50" }' });
+  shop = firm("shop.north", { remittances: 'default_desk = "south"', compliance: 'approval_above = { USD = "50" }' });
   east = firm("east", { remittances: 'phone_prefixes = ["+254"]', screens: true });
   south = firm("south", { remittances: 'desk_customer = "desk"', screens: true });
-  await Promise.all([north.setUp([north, east, south]), east.setUp([north]), south.setUp([north])]);
-  await Promise.all([north.addCustomer("ann", { name: "Ann Sender" }, { USD: "10000" }), south.addCustomer("desk", {}, { KES: "1000000" })]);
+  [toEast, toSouth] = await Promise.all([east, south].map((it) => frontOf(site, it)));
+  await Promise.all([shop.setUp([shop, toEast, toSouth]), east.setUp([shop, { name: "fx.north", gateways: south.gateways }]), south.setUp([shop])]);
+  await Promise.all([shop.addCustomer("ann", { name: "Ann Sender" }, { USD: "10000" }), south.addCustomer("desk", {}, { KES: "1000000" })]);
   await south.call("PUT", "/v1/rates/USD/KES", { rate: "100" });
 });
 after(() => site?.close());
 
 const order = (to, more) => ({ from: "ann", firm: "east", to, amount: "1", asset: "USD", ...more });
-const remit = (to, more, key) => north.settle("/v1/remittances", order(to, more), { key });
+const remit = (to, more, key) => shop.settle("/v1/remittances", order(to, more), { key });
 
 async function newPayee(name, firm = east) {
   const id = `${254_700_000_000 + numbers++}`;
@@ -46,6 +48,56 @@ test("a beneficiary's name must be the payee's whole name, however it is spelt",
 test("aliases give a partner no more than ten guesses at a name", async () => {
   await clearOfMidnight();
   const { phone } = await newPayee("Kamau");
-  const guess = async (...names) => outcome((await north.send("POST", "/v1/remittances", order(phone, { beneficiary: person(...names) }), { key: names.join("") })).body);
+  const guess = async (...names) => outcome((await shop.send("POST", "/v1/remittances", order(phone, { beneficiary: person(...names) }), { key: names.join("") })).body);
   assert.deepEqual([await guess(..."abcdefgh"), await guess("i", "j", "Kamau"), await guess("i", "Kamau")], ["declined", "too_many_look_ups", "confirmed"]);
+});
+
+test("a firm that shares the sender's sponsor cannot offer its transfer first, for a payee of its own", async (t) => {
+  const [bea, mallory, sibling, tried] = [await newPayee("Bea"), await newPayee("Mallory"), await speakAs("fx.north", east), gate()];
+  t.mock.method(toEast, "handle", (envelope, passOn) => (envelope.message.includes("private") ? tried.then(passOn) : passOn()));
+  t.mock.method(toSouth, "handle", async (envelope, passOn) => {
+    const offer = JSON.parse(envelope.message).ask?.[0].offer;
+    if (!offer) return passOn();
+    const announcement = { salt: randomHex(32), id: randomHex(16), payee: mallory.id, details: {} };
+    for (const binding of [offer.binding, undefined]) await sibling.ask({ offer: { ...offer, binding, announcement } });
+    tried.open();
+    return passOn();
+  });
+  assert.equal(outcome(await remit(bea.phone, { payee_asset: "KES" })), "confirmed");
+  const gains = () => Promise.all([bea, mallory].map(async ({ id }) => (await east.balances(id)).KES));
+  await eventually("east has posted it", async () => (await gains()).some(Boolean));
+  assert.deepEqual(await gains(), ["100.00", undefined]);
+});
+
+test("a sponsor that speaks in its firm's name learns nothing of that firm's remittances", async () => {
+  const { id } = await newPayee("Bea");
+  const reference = (await remit(id)).ledger_payment.slice(0, 32);
+  await east.receiver.expect("remittance.received", (it) => it.reference === reference);
+  const sponsor = await speakAs("shop.north", east);
+  assert.deepEqual(await sponsor.ask({ recall: [{ received: reference }] }), { Ok: [null] });
+  assert.deepEqual(await sponsor.ask({ recall: [{ received: reference, details: randomHex(32) }] }), { Ok: [null] });
+  assert.deepEqual(await sponsor.ask({ beneficiary: { reference, id: randomHex(16) } }), { Ok: "not_yet" });
+});
+
+test("a held remittance is declined if its number changes hands meanwhile, and only then", async () => {
+  const cases = [[east, true, "declined"], [shop, true, "declined"], [east, false, "confirmed"], [shop, false, "confirmed"]];
+  await Promise.all(cases.map(async ([firm, changesHands, expected]) => {
+    const [{ id, phone }, more] = [await newPayee("Wanjiru", firm), { firm: firm.name, amount: "60" }];
+    assert.equal((await shop.send("POST", "/v1/remittances", order(phone, more), { key: id })).body.code, "held");
+    await firm.addCustomer(id, { name: "Wanjiru", phone: changesHands ? null : phone });
+    if (changesHands) await firm.addCustomer(`next-${id}`, { name: "Otieno", phone });
+    const review = await shop.receiver.expect("review.held", (it) => it.idempotency_key === id);
+    await shop.call("PUT", `/v1/reviews/${review.id}/decision`, { allow: true }, { token: shop.tokensWithout.pay });
+    assert.equal(outcome(await remit(phone, more, id)), expected);
+  }));
+});
+
+test("a payout's row fails if its number changes hands before the payout is approved", async () => {
+  const [kept, lost] = [await newPayee("Bea"), await newPayee("Wanjiru")];
+  const rows = [kept, lost].map(({ phone }) => ({ to: phone, firm: "east", amount: "30" }));
+  const { id } = await shop.settle("/v1/payouts", { from: "ann", asset: "USD", rows });
+  await east.addCustomer(lost.id, { name: "Otieno" });
+  await shop.call("POST", `/v1/payouts/${id}/approve`, {}, { token: shop.tokensWithout.desk });
+  await shop.receiver.expect("payout.completed", (it) => it.id === id);
+  assert.deepEqual((await shop.call("GET", `/v1/payouts/${id}/rows`)).rows.map((it) => it.status), ["paid", "failed"]);
 });

@@ -9,6 +9,7 @@ use trellis_ledger::Hash;
 
 use super::Books;
 use super::details::{self, Contact, DetailsRow};
+use crate::clock::now_ms;
 use crate::database::{Result, Session};
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::model::{Controls, Customer, check_id, check_id_or_phone, id_or_phone, is_phone};
@@ -62,11 +63,9 @@ impl Books {
     }
 
     pub async fn keep_contact(&self, customer: &Text, contact: &Contact) -> Reply<Hash> {
-        let mut row = self.details_row(
-            customer,
-            Hash(rand::random()),
-            serde_json::json!(contact).to_string(),
-        );
+        let mut dated = serde_json::json!(contact);
+        dated["since_ms"] = now_ms().max(self.working.head().close_time_ms).into();
+        let mut row = self.details_row(customer, Hash(rand::random()), dated.to_string());
         row.phone.clone_from(&contact.phone);
         self.details.keep(row).await
     }

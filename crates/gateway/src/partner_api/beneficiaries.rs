@@ -1,7 +1,7 @@
 //! Telling a partner who a payee is, once it has paid.
 
 use tokio::time::{Instant, timeout_at};
-use trellis_books::records::Credit;
+use trellis_books::records::{Credit, Source};
 use trellis_books::{Books as Rows, Id};
 
 use crate::books::Books;
@@ -10,16 +10,16 @@ use crate::ivms101::Person;
 use crate::model::Particulars;
 use crate::partners::{Beneficiary, HOLDING_TIME};
 
+/// A remittance's reference, and its id at the sender's firm.
+type Sent = [Id; 2];
+
 /// Waits a while until `firm` has paid one of these remittances, if there are any.
-pub async fn await_any(books: &Books, firm: &str, references: Vec<Id>) -> Reply<()> {
+pub async fn await_any(books: &Books, firm: &str, sent: Vec<Sent>) -> Reply<()> {
     let (mut postings, deadline) = (books.in_memory(), Instant::now() + HOLDING_TIME);
-    while !references.is_empty() {
-        let (firm, references) = (firm.to_owned(), references.clone());
-        let is_paid = books.look(move |rows| {
-            references
-                .iter()
-                .any(|it| paid_by(rows, &firm, it).is_some())
-        });
+    while !sent.is_empty() {
+        let (firm, sent) = (firm.to_owned(), sent.clone());
+        let is_paid =
+            books.look(move |rows| sent.iter().any(|it| paid_by(rows, &firm, *it).is_some()));
         if is_paid.await? || timeout_at(deadline, postings.changed()).await.is_err() {
             break;
         }
@@ -27,20 +27,21 @@ pub async fn await_any(books: &Books, firm: &str, references: Vec<Id>) -> Reply<
     Ok(())
 }
 
-pub async fn find(books: &Books, firm: &str, reference: Id) -> Reply<Beneficiary> {
+pub async fn find(books: &Books, firm: &str, sent: Sent) -> Reply<Beneficiary> {
     let firm = firm.to_owned();
-    let kept = books.look(move |rows| paid_by(rows, &firm, &reference)?.details);
+    let kept = books.look(move |rows| paid_by(rows, &firm, sent)?.details);
     let Some(details) = kept.await? else {
         return Ok(Beneficiary::NotYet);
     };
-    let payee = books.details(details).await?.and_then(|it| payee_in(&it));
     let lost = || ErrorCode::TryLater.because("it lacks the details of that remittance");
-    Ok(Beneficiary::Paid(payee.ok_or_else(lost)?.into()))
+    let details = books.details(details).await?.ok_or_else(lost)?;
+    Ok(Beneficiary::Paid(payee_in(&details).map(Box::new)))
 }
 
-fn paid_by<'a>(rows: &'a mut Rows, firm: &str, reference: &Id) -> Option<&'a Credit> {
-    let credit = &rows.tables.received.get(reference)?.credit;
-    (credit.firm.as_str() == firm).then_some(credit)
+fn paid_by<'a>(rows: &'a mut Rows, firm: &str, [reference, id]: Sent) -> Option<&'a Credit> {
+    let credit = &rows.tables.received.get(&reference)?.credit;
+    let (Source::Remittance { senders_id } | Source::Refund { senders_id, .. }) = credit.source;
+    (credit.firm.as_str() == firm && senders_id == id).then_some(credit)
 }
 
 fn payee_in(details: &str) -> Option<Person> {

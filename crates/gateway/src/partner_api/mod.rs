@@ -38,7 +38,7 @@ use crate::http::{InBody, MAX_PARTNER_BODY_BYTES, REPLY_TIME};
 use crate::keys::Keys;
 use crate::partners::{
     AccountTag, Context, Conversation, DecryptionKey, Envelope, Greeting, Identity, MOST_QUESTIONS,
-    MOST_SOUGHT, Message, PASS, PATH, Question, RECALLED_BYTES, Unreadable,
+    MOST_SOUGHT, Message, PASS, PATH, Question, RECALLED_BYTES, Unreadable, VERSION,
 };
 use crate::policy::InForce;
 
@@ -74,6 +74,7 @@ impl PartnerServer {
             greeting: Greeting {
                 key: key.public(),
                 account: AccountTag::own(&authorizer.books),
+                version: VERSION,
             },
             key,
             authorizer,
@@ -142,7 +143,7 @@ impl PartnerServer {
         }
         let books = &self.authorizer.books;
         let awaited = questions.iter().filter_map(|it| match it {
-            Question::Beneficiary(reference) => Some(Id(*reference)),
+            Question::Beneficiary { reference, id } => Some([Id(*reference), Id(*id)]),
             _ => None,
         });
         beneficiaries::await_any(books, firm, awaited.collect()).await?;
@@ -174,8 +175,11 @@ impl PartnerServer {
             Question::Treasury(notice) => json!(self.issuer.hear(firm, &notice).await?),
             Question::Quote(wanted) => json!(desk.quote(firm, wanted).await?),
             Question::Offer(offer) => json!(self.authorizer.consider(firm, &offer).await?),
-            Question::Beneficiary(reference) => {
-                json!(beneficiaries::find(&self.authorizer.books, firm, Id(reference)).await?)
+            Question::Beneficiary { reference, id } => {
+                json!(
+                    beneficiaries::find(&self.authorizer.books, firm, [Id(reference), Id(id)])
+                        .await?
+                )
             }
             Question::Recall(sought) if is_alone && sought.len() <= MOST_SOUGHT => {
                 self.recall(firm, &sought).await?
@@ -187,7 +191,14 @@ impl PartnerServer {
     }
 
     async fn recall(&self, firm: &str, sought: &[Sought]) -> Reply<Value> {
-        let (found, mut bytes) = (self.authorizer.books.recall_for(firm, sought).await?, 0);
+        let books = &self.authorizer.books;
+        let (found, mut bytes) = (books.recall_for(firm, sought).await?, 0);
+        if let count @ 1.. = found.iter().flatten().count() {
+            let (asker, detail) = (format!("partner {firm}"), json!({ "count": count }));
+            books
+                .audit(&asker, "fetched the details of remittances", &detail)
+                .await?;
+        }
         let fits = |recalled: &Value| {
             let before = bytes;
             bytes += recalled.to_string().len();

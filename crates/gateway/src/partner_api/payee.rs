@@ -16,8 +16,8 @@ use crate::config::Remittances;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::ivms101::Person;
 use crate::model::{
-    Customer, IntentKind, Particulars, Payee, PayeeToken, RemittanceProposal, ScannedRequest,
-    Verdict, id_or_phone, is_phone, to_text,
+    Customer, IntentKind, Particulars, Payee, RemittanceProposal, ScannedRequest, Verdict,
+    id_or_phone, is_phone, to_text,
 };
 
 use crate::partners::{Announcement, Partners, Path};
@@ -148,13 +148,8 @@ impl Payees {
             };
             (
                 Source::Remittance { senders_id },
-                self.find(
-                    firm,
-                    &announcement.payee,
-                    announcement.payee_token.as_ref(),
-                    asker,
-                )
-                .await?,
+                self.find(firm, &announcement.payee, Some(announcement), asker)
+                    .await?,
             )
         };
         let pseudonym = self.books.keys().pseudonym(firm, &customer.id);
@@ -239,7 +234,7 @@ impl Payees {
         &self,
         firm: &str,
         payee: &str,
-        token: Option<&PayeeToken>,
+        announcement: Option<&Announcement>,
         asker: Asker,
     ) -> Reply<(Customer, Disclosure)> {
         let unlisted = || {
@@ -247,6 +242,7 @@ impl Payees {
         };
         let inquiries = self.inquiries.get(firm).ok_or_else(unlisted)?;
         let known = self.books.known(&id_or_phone(payee)?).await?;
+        let token = announcement.and_then(|it| it.payee_token.as_ref());
         if let Some(token) = token {
             self.naming.check_token(firm, payee, &known, token)?;
         }
@@ -288,7 +284,14 @@ impl Payees {
             (Some(row), _) if !row.profile.accepts_remittances || row.controls.blocked => {
                 Err(ErrorCode::Declined.because(format!("{payee} takes no remittances")))
             }
-            (Some(row), contact) => Ok((show_customer(&row.profile, contact), disclosure)),
+            (Some(row), contact) => {
+                if let Some(held_ms) = announcement.and_then(|it| it.held_ms)
+                    && self.books.contact_since_ms(&row.profile).await? > held_ms
+                {
+                    return Err(ErrorCode::Declined.because(format!("{payee} has changed hands, or its holder's name has changed, since the order was held")));
+                }
+                Ok((show_customer(&row.profile, contact), disclosure))
+            }
         }
     }
 }

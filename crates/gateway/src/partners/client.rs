@@ -180,11 +180,20 @@ impl Partners {
         }
     }
 
-    /// Who the payee of the remittance `reference` is, or `None` if its firm has not seen it paid within a while.
-    pub async fn beneficiary(&self, firm: &str, reference: Id) -> Reply<Option<Box<Person>>> {
-        match self.ask(firm, &Question::Beneficiary(reference.0)).await? {
-            Beneficiary::NotYet => Ok(None),
-            Beneficiary::Paid(payee) => checked(firm, payee).map(Some),
+    /// Waits until `firm` has seen the remittance paid. `id` is that of its announcement.
+    pub async fn beneficiary(
+        &self,
+        firm: &str,
+        Id(reference): Id,
+        id: [u8; 16],
+    ) -> Reply<Option<Box<Person>>> {
+        loop {
+            if let Beneficiary::Paid(payee) = self
+                .ask(firm, &Question::Beneficiary { reference, id })
+                .await?
+            {
+                return payee.map(|it| checked(firm, it)).transpose();
+            }
         }
     }
 
@@ -202,7 +211,7 @@ impl Partners {
     async fn ask<T: DeserializeOwned>(&self, firm: &str, question: &Question) -> Reply<T> {
         let (asked, answer) = Asked::new(question);
         let outbox = match question {
-            Question::Beneficiary(_) => &self.partner(firm)?.patient,
+            Question::Beneficiary { .. } => &self.partner(firm)?.patient,
             _ => &self.partner(firm)?.prompt,
         };
         let queued = outbox.try_send(asked);

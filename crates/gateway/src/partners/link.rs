@@ -12,7 +12,7 @@ use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::identity::{Certificate, Context, Envelope, Identity, Impostor};
-use super::messages::{Greeting, HOLDING_TIME, Message, PASS, PATH};
+use super::messages::{Greeting, HOLDING_TIME, Message, PASS, PATH, VERSION};
 use super::privacy::{Conversation, Unreadable};
 use super::quote::PriceList;
 use crate::books::Books;
@@ -113,7 +113,15 @@ impl Link {
             let greeting = known().map(|it| it.greeting);
             return greeting.ok_or_else(|| unavailable(&self.firm, "it has just failed to answer"));
         };
-        let (greeting, certificate) = self.exchange(&Message::Hello, Duration::ZERO).await?;
+        let (greeting, certificate) = self
+            .exchange::<Greeting>(&Message::Hello, Duration::ZERO)
+            .await?;
+        if greeting.version < VERSION {
+            return Err(unavailable(
+                &self.firm,
+                "it runs an older release of Trellis, and must be upgraded before it can deal with this one",
+            ));
+        }
         *self.greeted.lock() = Some(Greeted {
             greeting,
             admin,

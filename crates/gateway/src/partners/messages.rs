@@ -12,6 +12,8 @@ use crate::books::Sought;
 use crate::model::PayeeToken;
 
 pub const PATH: &str = "/partner/v1";
+/// Of these messages. With a gateway of an earlier one, no transfer would settle.
+pub const VERSION: u32 = 1;
 /// A header with the sender's signed [`Message::Hello`]. A gateway reads little from strangers, and this shows whose a new
 /// connection is before its first message has been read.
 pub const PASS: &str = "trellis-pass";
@@ -59,7 +61,13 @@ pub enum Question {
     /// Gets an `Acceptance`.
     Offer(Box<Offer>),
     /// Gets a `Beneficiary`, for the remittance with this reference. The message is held until one that it names has been paid.
-    Beneficiary(#[serde(with = "hex")] [u8; 16]),
+    Beneficiary {
+        #[serde(with = "hex")]
+        reference: [u8; 16],
+        /// That of its announcement. The reference is public, and this shows that the asker is the sender.
+        #[serde(with = "hex")]
+        id: [u8; 16],
+    },
     /// Gets a `Recalled` or null for each, or for as many of the first as fit in a reply. It has a message to itself.
     Recall(Vec<Sought>),
     /// Gets the id of the customer to whom an issuer's redemptions are paid.
@@ -72,6 +80,8 @@ pub enum Question {
 pub struct Greeting {
     pub key: EncryptionKey,
     pub account: AccountTag,
+    #[serde(default)]
+    pub version: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -88,7 +98,7 @@ impl Question {
             | Question::Scan(_)
             | Question::Reserve
             | Question::Treasury(_)
-            | Question::Beneficiary(_)
+            | Question::Beneficiary { .. }
             | Question::Recall(_) => true,
             Question::Quote(_) => false,
             Question::Offer(offer) => offer.announcement.is_some(),

@@ -26,7 +26,7 @@ pub use self::identity::{Certificate, Context, Envelope, Identity};
 pub use self::link::unavailable;
 pub use self::messages::{
     Greeting, HOLDING_TIME, MOST_PRICES, MOST_QUESTIONS, MOST_SOUGHT, Match, Message, PASS, PATH,
-    Question, RECALLED_BYTES,
+    Question, RECALLED_BYTES, VERSION,
 };
 pub use self::offer::{Acceptance, AccountTag, Announcement, Beneficiary, Offer, Path};
 pub use self::privacy::{Conversation, DecryptionKey, Unreadable};

@@ -2,10 +2,13 @@
 //!
 //! An offer has neither the transfer's id nor its moves. Whoever authorizes it works out both from the amounts that it has
 //! checked, so a false offer leads to the id of a transfer that does not exist.
+//!
+//! The id also covers the sender's firm and its announcement, through the transfer's `reference`. So whoever else hears of a
+//! transfer, such as its desk, cannot offer it first for a payee of its own.
 
 use serde::{Deserialize, Serialize};
 use trellis_ledger::accounts::{AccountOrigin, Move, Payee, Terms, Transfer};
-use trellis_ledger::{Hash, PublicKey};
+use trellis_ledger::{Domain, Hash, PublicKey};
 
 use super::quote::DeskQuote;
 use crate::books::Books;
@@ -15,8 +18,11 @@ use crate::ivms101::{Ivms101, Person};
 use crate::model::{Details, Particulars, PayeeToken, check_details, check_id, check_id_or_phone};
 use crate::money::Money;
 
-/// How a firm names its account. The listener works out the address from this and the firm's certified name, so no firm
-/// can name another's. If one could, a desk would offer a sender's transfer to the payee's firm first, for a payee of its own.
+const ANNOUNCEMENT: Domain = Domain::new("trellis/gateway-announcement");
+const REFERENCE: Domain = Domain::new("trellis/gateway-reference");
+
+/// How a firm names its account. The listener works out the address from this and the firm's sponsor, so firms that share a
+/// sponsor can name each other's.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct AccountTag {
     pub admission: u32,
@@ -60,6 +66,10 @@ pub struct Offer {
     pub place: u16,
     pub path: Path,
     pub expires_ms: u64,
+    /// The [`Announcement::binding`], which is all that a mere desk hears of that. An offer that drops it is of another
+    /// transfer, which only its initiator could make.
+    #[serde(default)]
+    pub binding: Option<Hash>,
     /// For the desk. Without one, it trades only if the amounts are those of its present price.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub quote: Option<DeskQuote>,
@@ -81,6 +91,9 @@ pub struct Announcement {
     /// The payee must be the person for whom a look-up gave this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub payee_token: Option<PayeeToken>,
+    /// When the order began to wait for approval. The payee must have had its number and its name since then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held_ms: Option<u64>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_refund: bool,
     /// `payee` is the id of a payment request.
@@ -111,12 +124,19 @@ pub enum Acceptance {
 #[serde(rename_all = "snake_case")]
 pub enum Beneficiary {
     NotYet,
-    Paid(Box<Person>),
+    /// With who the payee is, if its firm has a name for it.
+    Paid(Option<Box<Person>>),
 }
 
 impl Path {
     /// One firm may play several parts, and then there is no move between those. If it plays all, there is no transfer.
-    pub fn terms(&self, sender: PublicKey, expiry_ms: u64) -> Option<Terms> {
+    pub fn terms(
+        &self,
+        firm: &str,
+        sender: PublicKey,
+        binding: Option<Hash>,
+        expiry_ms: u64,
+    ) -> Option<Terms> {
         let legs = [
             (sender, self.via, self.price),
             (self.via, self.to, self.received),
@@ -131,7 +151,7 @@ impl Path {
         (!moves.is_empty()).then_some(Terms {
             moves,
             expiry_ms,
-            reference: Vec::new(),
+            reference: binding.map_or(Vec::new(), |it| REFERENCE.hash_of(&(firm, it)).0.into()),
         })
     }
 }
@@ -139,17 +159,31 @@ impl Path {
 impl Offer {
     /// `firm` is the one that has signed the offer.
     pub fn transfer(&self, network: &Hash, firm: &str) -> Option<Transfer> {
+        if let (Some(binding), Some(announcement)) = (self.binding, &self.announcement)
+            && binding != announcement.binding()
+        {
+            return None;
+        }
         let initiator = self.initiator.address(network, firm);
         Some(Transfer {
             append: self.append,
             place: self.place,
             initiator,
-            terms: self.path.terms(initiator, self.expires_ms)?,
+            terms: self
+                .path
+                .terms(firm, initiator, self.binding, self.expires_ms)?,
         })
     }
 }
 
 impl Announcement {
+    /// A hash of all that decides who is paid, and what both firms keep. The salt keeps others from testing a guess at that.
+    pub fn binding(&self) -> Hash {
+        let token = self.payee_token.as_ref().map(PayeeToken::as_str);
+        let payee = (token, self.held_ms, self.is_refund, self.is_request);
+        ANNOUNCEMENT.hash_of(&(self.salt, self.id, payee, self.particulars(None).encode()))
+    }
+
     /// What both firms keep. `payee` stands in for a beneficiary that the sender has not described.
     pub fn particulars(&self, payee: Option<Person>) -> Particulars {
         let beneficiary = self.beneficiary.clone().or(payee);

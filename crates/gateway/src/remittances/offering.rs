@@ -47,6 +47,7 @@ pub struct Plan {
     pub firm: String,
     pub path: Path,
     pub announcement: Announcement,
+    pub binding: Hash,
     pub exchange: Option<Exchange>,
     /// The order's.
     pub details: Hash,
@@ -77,6 +78,7 @@ impl Plan {
         Plan {
             firm: firm.into(),
             path,
+            binding: announcement.binding(),
             announcement,
             exchange,
             details: Hash::default(),
@@ -269,6 +271,7 @@ impl Remittances {
                 place: transfer.place,
                 path: plan.path,
                 expires_ms: transfer.terms.expiry_ms,
+                binding: Some(plan.binding),
                 quote: plan.quote().filter(|_| desk == Some(firm)).cloned(),
                 announcement: (firm == plan.firm).then(|| plan.announcement.clone()),
             };
@@ -324,12 +327,9 @@ impl Remittances {
 
     async fn describe_once_paid(&self, plan: &Plan, reference: Id) -> Reply<()> {
         let partners = &self.counterparts(&plan.firm)?.partners;
-        loop {
-            if let Some(payee) = partners.beneficiary(&plan.firm, reference).await? {
-                self.describe(plan, Some(payee)).await;
-                return Ok(());
-            }
-        }
+        let payee = partners.beneficiary(&plan.firm, reference, plan.announcement.id);
+        self.describe(plan, payee.await?).await;
+        Ok(())
     }
 
     /// If this fails, or never happens, the payee's firm is asked again once the remittance is posted.

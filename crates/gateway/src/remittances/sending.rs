@@ -126,7 +126,7 @@ impl Remittances {
             &mut placement.order,
             self.books.address(),
         );
-        let announcement = self.announce(remittance, sender, &order.key)?;
+        let announcement = self.announce(remittance, sender, &order.key).await?;
         let partners = &self.counterparts(firm)?.partners;
         let (to, (received, fee, exchange)) =
             tokio::try_join!(partners.account(firm), self.price(remittance, needs_quote))?;
@@ -189,11 +189,11 @@ impl Remittances {
             return Err(ErrorCode::PartnerUnavailable
                 .because("the partners took too long to agree it; send the same request again"));
         }
-        placement.terms = plan.path.terms(me, expires_ms);
+        placement.terms = (plan.path).terms(self.books.firm(), me, Some(plan.binding), expires_ms);
         Ok(plan)
     }
 
-    fn announce(
+    async fn announce(
         &self,
         remittance: &Remittance,
         sender: Customer,
@@ -220,11 +220,16 @@ impl Remittances {
             details.entry("sender_phone".into()).or_insert(phone);
         }
         check_details(&details)?;
+        let held_ms = match is_phone(&request.to) && request.payee_token.is_none() {
+            true => self.books.held_since_ms(key).await?,
+            false => None,
+        };
         Ok(Announcement {
             salt: Hash(rand::random()),
             id: key.id.0,
             payee: request.to.clone(),
             payee_token: request.payee_token.clone(),
+            held_ms,
             is_refund,
             is_request: request.pays_request.is_some(),
             sender: Some(pseudonym),

@@ -59,6 +59,7 @@ const PHRASES: &[(&str, &str)] = &[
     ("looked up a payee", "Looked up the payee| {payee}"),
     ("looked up a payment request", "Looked up a payment request| of {customer}"),
     ("announced a refund", "Announced a refund"),
+    ("fetched the details of remittances", "Fetched the details of remittances|: {count}"),
     ("ran a command", "Ran the command| {command}"),
     ("imported customers", "Imported customers"),
     ("started", "Started"),

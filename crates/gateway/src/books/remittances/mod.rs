@@ -7,6 +7,7 @@ mod rates;
 mod rations;
 mod recalls;
 mod refunds;
+mod tenure;
 
 use trellis_books::Posted;
 

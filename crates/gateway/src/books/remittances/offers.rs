@@ -38,9 +38,8 @@ pub struct Offered<'a> {
 pub struct Offers(Batcher<(DetailsRow, Id, u64), ()>);
 
 impl Offered<'_> {
-    pub(super) fn row(&self, customer: &Text, salt: Hash, ledger: u64) -> DetailsRow {
-        let text = serde_json::to_string(self).expect("details have only strings for keys");
-        DetailsRow::new(customer, salt, text, ledger)
+    pub(super) fn encode(&self) -> String {
+        serde_json::to_string(self).expect("details have only strings for keys")
     }
 }
 
@@ -75,7 +74,8 @@ impl Offers {
         salt: Hash,
         expires_ms: u64,
     ) -> Reply<Hash> {
-        let row = offered.row(customer, salt, books.postings().borrow().last.sequence);
+        let ledger = books.postings().borrow().last.sequence;
+        let row = DetailsRow::new(customer, salt, offered.encode(), ledger);
         let hash = row.id;
         self.0.ask((row, offered.reference, expires_ms)).await?;
         Ok(hash)

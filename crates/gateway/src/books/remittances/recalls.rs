@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use trellis_books::records::{Answer, Destination, Received, Source};
+use trellis_books::records::{Answer, Destination, Received, Source, details_hash};
 use trellis_books::rows::{Answered, Counterparty};
 use trellis_books::{Id, Posted, Text};
 use trellis_ledger::Hash;
@@ -16,6 +16,7 @@ use crate::books::details::{self, DetailsRow};
 use crate::books::{Books, tables};
 use crate::clock::now_ms;
 use crate::database::{Cell, Key, Result, Session};
+use crate::ivms101::Person;
 use crate::model::Particulars;
 
 const RECALL: Key = Key {
@@ -37,10 +38,19 @@ fn is_whole(lost: &str) -> String {
     )
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sought {
+    #[serde(flatten)]
+    remittance: Named,
+    /// The hash that the asker's own record has. A firm's sponsor can speak in its name, but cannot read its records.
+    #[serde(default)]
+    details: Hash,
+}
+
 /// A remittance or a refund, by what the firm that is asked calls it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Sought {
+enum Named {
     /// By its id.
     Sent(#[serde(with = "hex")] [u8; 16]),
     /// By its reference.
@@ -71,26 +81,35 @@ pub struct Lost {
     due_ms: u64,
 }
 
-impl Lost {
-    /// The row that was lost, if `recalled` gives it, and what the payee's firm added to it.
-    fn restore(&self, Recalled { salt, particulars }: &Recalled) -> Option<(DetailsRow, String)> {
-        let (customer, reference) = (Text::new(&*self.customer).ok()?, read_id(&self.reference)?);
-        let row = |particulars: &Particulars| match self.is_credit {
-            0 => DetailsRow::new(&customer, *salt, particulars.encode(), self.ledger),
-            _ => Offered {
-                particulars,
-                reference,
-            }
-            .row(&customer, *salt, self.ledger),
-        };
+impl Recalled {
+    /// The text with that hash, as the sender's firm or the payee's keeps it, and what the payee's firm has added to that.
+    fn text_of(&self, hash: Hash, reference: Id) -> Option<(String, Option<Person>)> {
+        let particulars = &self.particulars;
         let mut as_sent = particulars.clone();
         let added = as_sent.ivms101.as_mut()?.beneficiary.take();
         let added = added.and_then(|mut it| it.beneficiary_person.pop());
         let forms = [
-            (row(particulars), None),
-            (row(&as_sent), added.filter(|it| it.check().is_ok())),
+            (
+                Offered {
+                    particulars,
+                    reference,
+                }
+                .encode(),
+                None,
+            ),
+            (particulars.encode(), None),
+            (as_sent.encode(), added.filter(|it| it.check().is_ok())),
         ];
-        let (row, added) = forms.into_iter().find(|(row, _)| row.id == self.details)?;
+        (forms.into_iter()).find(|(text, _)| details_hash(&self.salt, text) == hash)
+    }
+}
+
+impl Lost {
+    /// The row that was lost, if `recalled` gives it, and what the payee's firm added to it.
+    fn restore(&self, recalled: &Recalled) -> Option<(DetailsRow, String)> {
+        let (text, added) = recalled.text_of(self.details, read_id(&self.reference)?)?;
+        let customer = Text::new(&*self.customer).ok()?;
+        let row = DetailsRow::new(&customer, recalled.salt, text, self.ledger);
         Some((row, json!(added).to_string()))
     }
 }
@@ -199,17 +218,24 @@ impl Books {
         let received = tables::find::<Received>(&mut session, &references).await?;
         let name = |lost: Lost| {
             let reference = read_id(&lost.reference)?;
-            let sought = match received
+            let remittance = match received
                 .iter()
                 .find(|it| it.reference == reference)
                 .map(|it| it.credit.source)
             {
                 Some(Source::Remittance { senders_id } | Source::Refund { senders_id, .. }) => {
-                    Sought::Sent(senders_id.0)
+                    Named::Sent(senders_id.0)
                 }
-                None => Sought::Received(reference.0),
+                None => Named::Received(reference.0),
             };
-            Some((lost, sought))
+            let details = lost.details;
+            Some((
+                lost,
+                Sought {
+                    remittance,
+                    details,
+                },
+            ))
         };
         Ok(lost.into_iter().filter_map(name).collect())
     }
@@ -237,40 +263,48 @@ impl Books {
         session.commit().await
     }
 
-    /// The details of those that were sent to `firm`, or received from it.
+    /// The details of those that were sent to `firm`, or received from it, and whose hash it has given.
     pub async fn recall_for(&self, firm: &str, sought: &[Sought]) -> Result<Vec<Option<Recalled>>> {
         let mut session = self.database.read().await?;
         let ids = Vec::from_iter(
             sought
                 .iter()
-                .map(|(Sought::Sent(id) | Sought::Received(id))| Id(*id)),
+                .map(|it| it.remittance)
+                .map(|(Named::Sent(id) | Named::Received(id))| Id(id)),
         );
         let mut shared = Vec::new();
         for Answered { id, answer, .. } in tables::find(&mut session, &ids).await? {
-            if let Answer::Order(order, _) = answer
+            if let Answer::Order(order, progress) = answer
                 && let Destination::Remittance { firm } | Destination::Refund { firm, .. } =
                     order.to
             {
-                shared.push((Sought::Sent(id.0), firm, order.details));
+                let reference = Id::of(progress.ledger_payment);
+                shared.push((Named::Sent(id.0), firm, reference, order.details));
             }
         }
         for Received {
             reference, credit, ..
         } in tables::find(&mut session, &ids).await?
         {
-            shared.push((Sought::Received(reference.0), credit.firm, credit.details));
+            shared.push((
+                Named::Received(reference.0),
+                credit.firm,
+                reference,
+                credit.details,
+            ));
         }
-        shared.retain(|(_, other, _)| other.as_str() == firm);
+        shared.retain(|(_, other, ..)| other.as_str() == firm);
         let hashes = Vec::from_iter(shared.iter().filter_map(|(.., hash)| *hash));
         let rows = details::find_rows(&mut session, hashes).await?;
         let recall = |sought: &Sought| {
-            let hash = shared.iter().find(|(it, ..)| it == sought)?.2?;
-            let row = rows.iter().find(|row| row.id == hash)?;
-            let particulars = serde_json::from_str(&row.details).ok()?;
-            Some(Recalled {
+            let (.., reference, hash) = shared.iter().find(|(it, ..)| *it == sought.remittance)?;
+            let row = rows.iter().find(|row| Some(row.id) == *hash)?;
+            let recalled = Recalled {
                 salt: row.salt,
-                particulars,
-            })
+                particulars: serde_json::from_str(&row.details).ok()?,
+            };
+            recalled.text_of(sought.details, *reference)?;
+            Some(recalled)
         };
         Ok(sought.iter().map(recall).collect())
     }

@@ -1,0 +1,41 @@
+//! Whether a phone number has changed hands while an order waited for approval.
+//!
+//! No partner may hear of an order before it is allowed, so its payee cannot be looked up when it is held. The sender's firm
+//! therefore says since when it has waited, and the payee's firm knows since when the payee has had its number and its name.
+
+use serde::Deserialize;
+use trellis_books::records::{Key, Profile, Review};
+
+use crate::books::Books;
+use crate::error::{ApiError, Reply};
+
+/// A part of a contact's details. Those of earlier releases lack it.
+#[derive(Deserialize)]
+struct Tenure {
+    #[serde(default)]
+    since_ms: u64,
+}
+
+impl Books {
+    /// `None` unless the order has had a review, or its payout an approver. A payout's `retry` is a new decision to pay a row.
+    pub async fn held_since_ms(&self, key: &Key) -> Reply<Option<u64>> {
+        let (review, row) = (Review::id_of_order(key.id), key.payout_row());
+        let found = self.look(move |rows| {
+            let payout = row.and_then(|it| rows.tables.payouts.get(&it.payout));
+            let approved = payout.filter(|it| it.approved_by.is_some() && it.round == 0);
+            let reviewed = rows.tables.reviews.get(&review);
+            (approved.map(|it| it.created_ms)).or(reviewed.map(|it| it.opened_ms))
+        });
+        found.await
+    }
+
+    /// When the customer last got another number or name.
+    pub async fn contact_since_ms(&self, profile: &Profile) -> Reply<u64> {
+        let Some(hash) = profile.details else {
+            return Ok(0);
+        };
+        let tenure =
+            (self.details(hash).await?).and_then(|it| serde_json::from_str::<Tenure>(&it).ok());
+        Ok(tenure.ok_or_else(ApiError::phone_in_doubt)?.since_ms)
+    }
+}
