@@ -270,7 +270,9 @@ async fn main() {
     };
     let customers = count(100_000);
     let mut work = Workload::new(customers, count(0));
-    let requests = Vec::from_iter((0..OWN_LEDGERS).flat_map(|_| work.payments()));
+    let requests = asked(&Vec::from_iter(
+        (0..OWN_LEDGERS).flat_map(|_| work.payments()),
+    ));
     let (net, writer) = (&work.net, &work.north.writer);
     let decide = |books: &mut Books, requests| Writer::clone(writer).decide(books, requests);
 

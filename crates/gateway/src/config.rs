@@ -10,6 +10,7 @@ use std::time::UNIX_EPOCH;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use trellis_books::{Credential, Text};
 use trellis_client::restarts;
 use trellis_ledger::Hash;
 use trellis_ledger::trust::Restarts;
@@ -228,6 +229,20 @@ impl Scope {
         Scope::Erase,
         Scope::Treasury,
     ];
+
+    /// As the log has it.
+    pub fn text(self) -> Text {
+        Text::new(self.to_string()).expect("it is short and plain")
+    }
+
+    /// The authority for stored work, such as a payout, which the token of that name has ordered.
+    pub fn held_by(self, name: &Text) -> Credential {
+        Credential {
+            name: name.clone(),
+            secret: None,
+            scopes: [self.text()].into(),
+        }
+    }
 }
 
 impl std::fmt::Display for Scope {

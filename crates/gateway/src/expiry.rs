@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
-use trellis_books::Request;
 use trellis_books::records::Ending;
+use trellis_books::{Authority, Request};
 
 use crate::books::Books;
 use crate::http::REPLY_TIME;
-use crate::intake::Intake;
+use crate::intake::{Intake, grounds};
 
 const AT_ONCE: u64 = 4_096;
 const PAUSE: Duration = Duration::from_millis(500);
@@ -25,9 +25,11 @@ pub async fn end_expired(books: Arc<Books>, intake: Intake) -> Infallible {
         let overdue = overdue.inspect_err(
             |error| tracing::debug!(%error, "cannot look for expired requests and holds"),
         );
+        let own = grounds(Authority::Gateway);
         let end = |intent| {
             intake.ask(
                 Request::End(Ending { intent, by: None }),
+                &own,
                 Instant::now() + REPLY_TIME,
             )
         };

@@ -7,13 +7,14 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use tokio::time::{Instant, sleep, timeout};
 use trellis_books::records::Setting;
-use trellis_books::{Change, Request};
+use trellis_books::{Authority, Change, Request};
 use trellis_client::wallet::Nodes;
 use trellis_ledger::trust::{self, SignedEdit};
 use trellis_ledger::{Amendment, PublicKey};
 
 use crate::config::Config;
 use crate::error::{ErrorCode, Reply, SetupError};
+use crate::intake::grounds;
 use crate::model::{CustomerDetails, id_or_phone};
 use crate::office::Office;
 use crate::orders::Orders;
@@ -115,7 +116,12 @@ impl Operator {
     async fn record(&self, setting: Setting) -> Reply<()> {
         let Engine { books, intake, .. } = &self.engine;
         let (change, since) = (Change::Setting(setting), books.head().await?.last.sequence);
-        let asked = intake.ask(Request::Change { change, since }, Instant::now() + PATIENCE);
+        let own = grounds(Authority::Gateway);
+        let asked = intake.ask(
+            Request::Change { change, since },
+            &own,
+            Instant::now() + PATIENCE,
+        );
         asked.await.map(drop)
     }
 

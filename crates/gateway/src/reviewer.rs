@@ -10,12 +10,14 @@ use serde_json::Value;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use trellis_books::Credential;
+
 use crate::books::{Books, LONGEST_PAUSE_MS, ReviewWork};
 use crate::clock::{millis, now_ms};
 use crate::database;
 use crate::error::{ErrorCode, Reply};
 use crate::http::REPLY_TIME;
-use crate::model::{PaymentKind, PaymentStatus, Review, ReviewState, Screening};
+use crate::model::{PaymentKind, PaymentStatus, Review, ReviewState, Screening, to_text};
 use crate::orders::Orders;
 use crate::remittances::Remittances;
 
@@ -142,8 +144,15 @@ impl Reviewer {
         fn read<T: DeserializeOwned>(value: &Value) -> Reply<T> {
             T::deserialize(value).map_err(|error| ErrorCode::BadRequest.because(error))
         }
-        self.orders.check_asked_for(review).await?;
-        let token = review.token.as_deref().unwrap_or_default();
+        let token = &Credential {
+            name: to_text(
+                "a token's name",
+                review.token.as_deref().unwrap_or_default(),
+            )?,
+            secret: None,
+            scopes: [].into(),
+        };
+        self.orders.check_asked_for(token, review).await?;
         let key = review.idempotency_key.as_deref().unwrap_or_default();
         let (subject, wait) = (&review.proposal.subject, Duration::ZERO);
         let payment = match read(&review.proposal.kind.as_str().into())? {

@@ -8,14 +8,14 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep};
 use trellis_books::records::Profile;
-use trellis_books::{Decision, Request, Text};
+use trellis_books::{Authority, Decision, Request, Text};
 use trellis_client::Client;
 
 use crate::account::{Network, replace_key};
 use crate::books::Books;
 use crate::config::Config;
 use crate::error::{ApiError, ErrorCode, SetupError};
-use crate::intake::Intake;
+use crate::intake::{Intake, grounds};
 
 const ADDRESSES_AT_ONCE: u64 = 2_000;
 const RECORDING_TIME: Duration = Duration::from_secs(30);
@@ -132,7 +132,11 @@ impl Rotation {
             .into();
             let deadline = Instant::now() + RECORDING_TIME;
             self.intake
-                .ask(Request::Change { change, since }, deadline)
+                .ask(
+                    Request::Change { change, since },
+                    &grounds(Authority::Gateway),
+                    deadline,
+                )
                 .await
         });
         let outcomes = try_join_all(Vec::from_iter(changes)).await?;

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, future, stream};
 
+use trellis_books::{Credential, Text};
+
 use crate::books::HoldFilter;
 use crate::config::{Config, Scope};
 use crate::error::{ApiError, ErrorCode, Reply, SetupError};
@@ -21,7 +23,7 @@ const WAIT: Duration = Duration::from_secs(60);
 pub struct WindingUp<'a> {
     operator: &'a Operator,
     orders: Orders,
-    token: &'a str,
+    token: Credential,
 }
 
 /// A customer's id, and the address that is to get its money.
@@ -41,19 +43,20 @@ impl<'a> WindingUp<'a> {
     pub async fn begin(
         operator: &'a Operator,
         config: &Config,
-        token: &'a str,
+        token: &str,
     ) -> Result<WindingUp<'a>, SetupError> {
         let mut tokens = config.tokens.iter();
-        if !tokens.any(|it| it.name == token && it.scopes.contains(&Scope::Pay)) {
+        let may_pay = tokens.any(|it| it.name == token && it.scopes.contains(&Scope::Pay));
+        let Some(name) = Text::new(token).ok().filter(|_| may_pay) else {
             let why = format!("it has no token called {token} with the scope `pay`");
             return Err(SetupError::file(&config.path, why));
-        }
+        };
         let engine = &operator.engine;
         engine.policy.record_file(&engine.intake).await?;
         Ok(WindingUp {
             orders: Orders::new(engine.books.clone(), engine.intake.clone(), None),
             operator,
-            token,
+            token: Scope::Pay.held_by(&name),
         })
     }
 
@@ -101,7 +104,7 @@ impl<'a> WindingUp<'a> {
             };
             let key = format!("wind-up-{:032x}", rand::random::<u128>());
             paid.push(PaidOut {
-                outcome: self.orders.pay(self.token, &key, &request, WAIT).await,
+                outcome: self.orders.pay(&self.token, &key, &request, WAIT).await,
                 claimant,
                 balance,
             });
@@ -123,10 +126,10 @@ impl<'a> WindingUp<'a> {
                 .books
                 .search_holds(&open, None, HOLDS_AT_ONCE)
                 .await?;
-            let voids = page
-                .holds
-                .iter()
-                .map(|it| self.orders.end_intent(self.token, IntentKind::Hold, &it.id));
+            let voids = page.holds.iter().map(|it| {
+                self.orders
+                    .end_intent(&self.token, IntentKind::Hold, &it.id)
+            });
             future::try_join_all(voids).await?;
             if page.next.is_none() {
                 return Ok(());

@@ -1,18 +1,19 @@
 //! Requests that move money. Only the posted books can refuse one.
 
-use trellis_ledger::Freeze;
 use trellis_ledger::accounts::{MAX_APPEND_FREEZES, Step, Terms, Transfer};
+use trellis_ledger::{Freeze, Hash};
 
 use super::draft::{Decided, Draft, Item, decline_if, stop_if};
 use super::gate::{self, Clearance, Passed};
+use super::grounds::check_phone;
 use super::request::{Decision, Placement};
 use super::reserved::Subject;
 use crate::records::{
-    Cancellation, Credit, Deal, Destination, Key, Order, Reason, Record, Refusal, Review,
+    Cancellation, Claim, Credit, Deal, Destination, Key, Order, Reason, Record, Refusal, Review,
     ReviewState, Route, Trade, net_of_moves,
 };
 use crate::rows::Intended;
-use crate::values::Text;
+use crate::values::{Id, Text};
 
 /// How long a partner that never initiates can tie up a desk's money.
 pub const AUTHORIZATION_MS: u64 = 5_000;
@@ -81,17 +82,6 @@ pub fn admit(draft: &mut Draft, placement: &Placement) -> Result<(Deal, Clearanc
         credit: placement.credit.clone(),
     };
     Ok((deal, clearance))
-}
-
-/// The number was looked up in books that may have been behind.
-pub fn check_phone(draft: &mut Draft, phone: &Text, taken_for: Option<&Text>) -> Decided {
-    draft.await_changes(&Subject::Phone(phone.clone()))?;
-    let tables = &mut draft.books.tables;
-    stop_if(tables.may_have_lost(phone), Decision::PhoneInDoubt)?;
-    stop_if(
-        tables.holder_of(phone).as_ref() != taken_for,
-        Decision::Overtaken,
-    )
 }
 
 fn place(draft: &mut Draft, placement: &Placement) -> Decided {
@@ -182,9 +172,7 @@ pub fn authorize(
     phone: &Option<Text>,
 ) -> Decided {
     let id = transfer.id(&draft.network).ok_or(Decision::Malformed)?;
-    if draft.books.tables.transfers.get(&id).is_some() {
-        return Err(Decision::Done);
-    }
+    check_unauthorized(draft, id, trade, credit)?;
     let mut deal = Deal {
         route: Route::Authorization { transfer: id },
         decided_ms: draft.now_ms(),
@@ -221,6 +209,33 @@ pub fn authorize(
     }
     let passed = gate::pass(draft, deal, Clearance::of(is_screened))?;
     record(draft, passed, Subject::Transfer(id), Some(step))
+}
+
+/// A transfer is authorized only once. Its id does not cover whom it credits, so the same id may come with other parts.
+fn check_unauthorized(
+    draft: &mut Draft,
+    transfer: Hash,
+    trade: &Option<Trade>,
+    credit: &Option<Credit>,
+) -> Decided {
+    let tables = &mut draft.books.tables;
+    let Some(row) = tables.transfers.get(&transfer) else {
+        return Ok(());
+    };
+    let is_same = match (row.open.clone(), credit, trade) {
+        (Some(open), ..) => (&open.deal.trade, &open.deal.credit) == (trade, credit),
+        (None, Some(credit), _) => {
+            let received = tables.received.get(&Id::of(transfer));
+            received.ok_or(Decision::Ended)?.credit == *credit
+        }
+        (None, None, Some(trade)) if tables.left_of(Claim::Quote(trade.quote)) == 0 => true,
+        (None, None, _) => return Err(Decision::Ended),
+    };
+    Err(if is_same {
+        Decision::Done
+    } else {
+        Decision::Other
+    })
 }
 
 /// Safe at any time, also beside the transfer's own initiation.

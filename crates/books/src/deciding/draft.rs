@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use trellis_ledger::accounts::{
     Append, MAX_ACTION_BYTES, MAX_NAMES, MAX_PAYOUTS, MAX_STEPS, ShortId, Step,
 };
-use trellis_ledger::{Freeze, Hash, SecretKey};
+use trellis_ledger::{AssetId, Freeze, Hash, SecretKey};
 
 use super::flight::Flight;
 use super::refusals::Refusals;
@@ -31,6 +31,10 @@ pub struct Draft<'a> {
     pub expiry_ms: u64,
     pub clock_ms: u64,
     pub least_amounts: &'a [u64],
+    pub freezable: &'a [AssetId],
+    /// Whether the books are present for the request that is being decided, and whether its grounds hold.
+    pub is_present: bool,
+    pub grounds: Decided,
     pub uncredited: &'a Uncredited,
     refusals: &'a mut Refusals,
     ahead: &'a Ahead,
@@ -78,6 +82,9 @@ impl<'a> Draft<'a> {
             expiry_ms,
             clock_ms: 0,
             least_amounts,
+            freezable: &[],
+            is_present: true,
+            grounds: Ok(()),
             uncredited,
             refusals,
             ahead,
@@ -111,6 +118,11 @@ impl<'a> Draft<'a> {
         )
     }
 
+    /// For whatever rests on a fact that no append brings, such as a deposit or a freeze.
+    pub fn await_the_present(&self) -> Decided {
+        stop_if(!self.is_present, Decision::Behind)
+    }
+
     /// Waits unless `amount` fits in what the posted books have `left`, beside all that is in flight.
     pub fn await_room(&self, budget: &Budget, left: i128, amount: u64) -> Decided {
         wait_unless(self.taken(budget) + i128::from(amount) <= left)
@@ -138,6 +150,7 @@ impl<'a> Draft<'a> {
             subjects,
         }: Item,
     ) -> Decided {
+        self.grounds?;
         subjects.iter().try_for_each(|it| self.await_changes(it))?;
         let bytes = borsh::object_length(&step).map(|it| it + padded_length(&record));
         let bytes = bytes
@@ -162,6 +175,7 @@ impl<'a> Draft<'a> {
     }
 
     pub fn push_refusal(&mut self, mut refusal: Refusal, payer: &Text) -> Decided {
+        self.await_the_present()?;
         let (key, customers) = (refusal.key.id, &mut self.books.tables.customers);
         // What is no customer's id may be a phone number, which no record may have.
         refusal

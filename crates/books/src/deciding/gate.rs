@@ -70,6 +70,10 @@ pub fn pass(draft: &mut Draft, deal: Deal, clearance: Clearance) -> Result<Passe
     failures
         .min_by_key(|it| *it == Decision::Wait)
         .map_or(Ok(()), Err)?;
+    // The ledger knows no customers, so only these books stand between a frozen one and its money.
+    if (deal.debits()).any(|(_, it)| it.amount > 0 && draft.freezable.contains(&it.asset)) {
+        draft.await_the_present()?;
+    }
 
     let review = returned.map(|review| Subject::Review(review.id));
     let claims = deal.claims().map(|(claim, _)| Subject::Claim(claim));

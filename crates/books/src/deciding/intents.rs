@@ -1,8 +1,9 @@
 //! Making and ending payment requests and holds. The deals that pay them pass the gate like any other.
 
-use super::deals::{admit, check_phone, refuse, refuse_if_declined, undecided};
+use super::deals::{admit, refuse, refuse_if_declined, undecided};
 use super::draft::{Decided, Draft, Item, wait_unless};
 use super::gate;
+use super::grounds::check_phone;
 use super::request::{Decision, Placement};
 use super::reserved::{Budget, Subject};
 use crate::records::{Attempt, Ending, Intent, Reason, Record, Refusal};

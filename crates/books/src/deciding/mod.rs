@@ -11,8 +11,10 @@ mod draft;
 mod flight;
 mod foresight;
 mod gate;
+mod grounds;
 mod intents;
 mod payouts;
+mod presence;
 mod refunds;
 mod refusals;
 mod request;
@@ -25,12 +27,15 @@ mod uncredited;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trellis_ledger::Hash;
 use trellis_ledger::accounts::{MAX_NAMES, ShortId};
+use trellis_ledger::{AssetId, Hash};
 
 pub use self::deals::AUTHORIZATION_MS;
 use self::draft::{Decided, Draft, Item};
 pub use self::flight::Flight;
+pub use self::grounds::{Asked, Authority, Credential, Grounds, Premise};
+use self::presence::Presence;
+pub use self::presence::Stamp;
 use self::refusals::Refusals;
 pub use self::refusals::{REFUSAL_WINDOW_MS, REFUSALS_PER_FIRM, REFUSALS_PER_PAYER};
 pub use self::request::{Change, Decision, Freezing, PayoutPlacement, Placement, Request};
@@ -55,11 +60,16 @@ pub struct Writer {
     pub lifetime_ms: u64,
     /// The network's least amount of an output, by asset.
     pub least_amounts: Vec<u64>,
+    /// The assets that an issuer can freeze.
+    pub freezable: Vec<AssetId>,
+    /// Random bytes that no other process has.
+    pub entropy: Hash,
     /// The machine's time, which only says how long the network has rested since the last posted ledger.
     pub clock_ms: u64,
     pub uncredited: Arc<Uncredited>,
     flights: Vec<Flight>,
     ahead: Ahead,
+    presence: Presence,
     refusals: Refusals,
     /// Blocks that have been asked for and not posted, by customer, each with its `since`. They go ahead of all else in every
     /// append until then, so a block acts at once, also if no ledger closes before whoever asked for it gives up.
@@ -82,6 +92,9 @@ impl Writer {
             keys,
             lifetime_ms,
             least_amounts: Vec::new(),
+            freezable: Vec::new(),
+            entropy: Hash::default(),
+            presence: Presence::default(),
             refusals: Refusals::default(),
             blocks: BTreeMap::new(),
             clock_ms: 0,
@@ -93,12 +106,9 @@ impl Writer {
 
     /// Decides `requests` from one read of the books. That read is the append's basis, and it names just the appends
     /// whose reservations these decisions saw.
-    pub fn decide(
-        &mut self,
-        books: &mut Books,
-        requests: &[Request],
-    ) -> Result<Written, RowsNeeded> {
+    pub fn decide(&mut self, books: &mut Books, requests: &[Asked]) -> Result<Written, RowsNeeded> {
         self.remember_blocks(books, requests);
+        self.presence.note(&books.head, &self.flights);
         let key = books.head.account.as_ref().map(|it| it.key);
         let keys = self.keys.iter().find(|it| Some(it.view.signer) == key);
         let Some(keys) = keys.filter(|_| self.flights.len() < MAX_FLIGHTS) else {
@@ -120,13 +130,24 @@ impl Writer {
             &self.ahead,
             &self.uncredited,
         );
-        draft.clock_ms = self.clock_ms;
+        (draft.clock_ms, draft.freezable) = (self.clock_ms, &self.freezable);
         let owed = self.blocks.values().map(|(request, _)| request);
-        let (decisions, fitted) = decide_all(&mut draft, requests, owed);
-        let names = BTreeSet::from_iter(self.flights.iter().map(|it| ShortId::of(&it.id)));
+        let (decisions, fitted) = decide_all(&mut draft, requests, owed, self.presence.proven());
+        let behind = (requests.iter().zip(&decisions)).filter(|(_, it)| **it == Decision::Behind);
+        let unwitnessed = (behind.map(|(it, _)| it.grounds.came).max())
+            .filter(|came| *came > self.presence.witnessed());
+        let is_ping = unwitnessed.is_some()
+            && draft.is_empty()
+            && self.presence.may_ping()
+            && decide(&mut draft, &Request::Ping.into(), Stamp::default()) == Decision::Recorded;
+        let mut names = BTreeSet::from_iter(self.flights.iter().map(|it| ShortId::of(&it.id)));
+        names.extend(unwitnessed.map(|came| presence::nonce(&self.entropy, came)));
         let flight = draft.sign(keys, names)?;
         if let Some(flight) = &flight {
             self.adopt(flight.clone());
+            if let Some(came) = unwitnessed {
+                self.presence.add_witness(flight.id, came, is_ping);
+            }
         }
         self.refusals = refusals;
         Ok(Written {
@@ -136,13 +157,18 @@ impl Writer {
         })
     }
 
+    /// Whether a request that was [`Decision::Behind`] has a witness in flight, and so need not be asked again yet.
+    pub fn awaits_witness(&self, came: Stamp) -> bool {
+        self.presence.proven() < came && came <= self.presence.witnessed()
+    }
+
     /// Whether [`Writer::decide`] may have something to record even without a request.
     pub fn owes_blocks(&self) -> bool {
         !self.blocks.is_empty()
     }
 
-    fn remember_blocks(&mut self, books: &mut Books, requests: &[Request]) {
-        for request in requests {
+    fn remember_blocks(&mut self, books: &mut Books, requests: &[Asked]) {
+        for Asked { request, .. } in requests {
             if let Some((customer, since)) = blocked_by(request)
                 && books.tables.customers.get(customer).is_some()
             {
@@ -172,15 +198,16 @@ fn blocked_by(request: &Request) -> Option<(&Text, u64)> {
 /// Blocks go first. Then comes an issuer's order, which needs an empty append, and then the rest in their order.
 fn decide_all<'a>(
     draft: &mut Draft,
-    requests: &[Request],
+    requests: &[Asked],
     owed: impl Iterator<Item = &'a Request>,
+    proven: Stamp,
 ) -> (Vec<Decision>, usize) {
     let (mut decisions, mut fitted) = (vec![None; requests.len()], requests.len());
     let mut decide_those = |draft: &mut Draft, picks: fn(&Request) -> bool| {
-        for (place, (request, decision)) in requests.iter().zip(&mut decisions).enumerate() {
-            if place < fitted && decision.is_none() && picks(request) {
+        for (place, (asked, decision)) in requests.iter().zip(&mut decisions).enumerate() {
+            if place < fitted && decision.is_none() && picks(&asked.request) {
                 draft.lacked_room = false;
-                *decision = Some(decide(draft, request));
+                *decision = Some(decide(draft, asked, proven));
                 if draft.lacked_room {
                     fitted = place;
                 }
@@ -188,7 +215,7 @@ fn decide_all<'a>(
         }
     };
     decide_those(draft, |it| blocked_by(it).is_some());
-    owed.for_each(|block| _ = decide(draft, block));
+    owed.for_each(|block| _ = decide(draft, &block.clone().into(), proven));
     decide_those(
         draft,
         |it| matches!(it, Request::Order(it) if it.freeze.is_some()),
@@ -198,9 +225,21 @@ fn decide_all<'a>(
     (decisions.collect(), fitted)
 }
 
-fn decide(draft: &mut Draft, request: &Request) -> Decision {
+/// The books are present for the requests up to `proven`.
+fn decide(draft: &mut Draft, Asked { request, grounds }: &Asked, proven: Stamp) -> Decision {
+    use Decision::*;
+    (draft.is_present, draft.grounds) = (grounds.came <= proven, grounds.check(draft));
     let decided = payouts::guard_row(draft, request.key(), |draft| record(draft, request));
-    decided.err().unwrap_or(Decision::Recorded)
+    // What the books have answered stands, whatever has become of its grounds.
+    if let Err(answered @ (Done | Other | Ended | KeyReused | Held)) = decided {
+        return answered;
+    }
+    match draft.grounds.and(decided) {
+        Ok(()) => Recorded,
+        // No append follows these, so not even the conflict check would tell that the books are behind.
+        Err(Declined(_) | PhoneTaken | Revoked) if !draft.is_present => Behind,
+        Err(decision) => decision,
+    }
 }
 
 fn record(draft: &mut Draft, request: &Request) -> Decided {
@@ -223,6 +262,7 @@ fn record(draft: &mut Draft, request: &Request) -> Decided {
             step: None,
             subjects: Vec::new(),
         }),
+        Request::CatchUp => (draft.grounds.and(draft.await_the_present())).and(Err(Decision::Done)),
         Request::Payout(placement) => payouts::order(draft, placement),
         Request::Steer { steering, version } => payouts::steer(draft, steering, *version),
         Request::Refer(referral) => changes::refer(draft, referral),

@@ -33,8 +33,10 @@ pub enum Request {
     },
     Refer(Referral),
     Verdict(Verdict),
-    /// Once it is `Done`, the books have all that any copy had answered when it was asked.
+    /// Makes a resting network close a ledger.
     Ping,
+    /// It records nothing, and is `Done` once the books are present for it and its grounds hold.
+    CatchUp,
     Payout(Box<PayoutPlacement>),
     /// With a `version`, it is `Overtaken` unless the payout still has that.
     Steer {
@@ -52,7 +54,7 @@ pub enum Request {
         lifetime_ms: u64,
     },
     End(Ending),
-    /// An order's next version, and the token that asks for it, if any. `Done` also means that another has taken its place.
+    /// An order's next version, and the token that asks for it, if any. It is `Other` if another has taken its place.
     Treasury {
         order: Box<TreasuryOrder>,
         by: Option<Text>,
@@ -113,15 +115,21 @@ pub enum Change {
     Setting(Setting),
 }
 
-/// Only the first two are asked again, and only the first records anything.
+/// Only the first three are asked again, and only the first records anything.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decision {
     /// It is in this append. Ask again once that is posted or given up.
     Recorded,
     /// Ask again after the next posting.
     Wait,
-    /// The posted books have its answer.
+    /// It takes books that are present for it. Ask again once its [witness](super::Writer::awaits_witness) has ended.
+    Behind,
+    /// The posted books have what it asks for, or an answer under its idempotency key.
     Done,
+    /// The posted books have something else under its id.
+    Other,
+    /// Its transfer was authorized, and has ended without settling.
+    Ended,
     /// As things stand, it would pass the gate.
     Cleared,
     /// The firm screens, and the screening service has not been asked.
@@ -140,7 +148,7 @@ pub enum Decision {
     OwnOrder,
     /// Its payout is not running, or its row has gone on to another attempt.
     Stopped,
-    /// Its token has been revoked, though the books that let it in may not have known.
+    /// Its token has been revoked, or its partner struck, though the books that let it in may not have known.
     Revoked,
     /// It would be refused or held, and the budget for recording that is used up.
     TooManyRefusals,

@@ -75,6 +75,7 @@ impl Writer {
                 || !payment.lists_signer(&account.key)
                 || head.close_time_ms > payment.expiry_ms().min(flight.decided_ms + PATIENCE_MS)
         });
+        self.presence.note(head, &self.flights);
         has_lost
     }
 }

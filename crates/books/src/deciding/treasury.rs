@@ -11,7 +11,8 @@ use crate::values::Text;
 pub fn step(draft: &mut Draft, order: &TreasuryOrder, by: &Option<Text>) -> Decided {
     let present = draft.books.tables.treasury_orders.get(&order.id);
     let is_past = present.is_some_and(|it| it.version >= order.version);
-    stop_if(is_past, Decision::Done)?;
+    stop_if(present == Some(order), Decision::Done)?;
+    stop_if(is_past, Decision::Other)?;
     stop_if(!order.follows(present), Decision::Overtaken)?;
     (by.iter()).try_for_each(|token| gate::check_token(draft, token))?;
     if order.payment_request().is_some() {

@@ -237,7 +237,7 @@ fn those_that_wait_for_it_are_told_apart_from_those_that_found_an_append_full() 
     gateway.write(&[pay("k", 1)]);
     let mut requests = vec![pay("k", 1); 300];
     requests.extend((0..1_000).map(|key| pay(&key.to_string(), 0)));
-    let written = gateway.writer.decide(&mut gateway.books, &requests);
+    let written = gateway.writer.decide(&mut gateway.books, &asked(&requests));
     let Written {
         decisions, fitted, ..
     } = written.unwrap();

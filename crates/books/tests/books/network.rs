@@ -523,6 +523,11 @@ pub fn trading(transfer: &Transfer, sender: Firm, quote: &str) -> Request {
     }
 }
 
+/// As the gateway's own, for which any books are recent enough.
+pub fn asked(requests: &[Request]) -> Vec<Asked> {
+    requests.iter().cloned().map(Asked::from).collect()
+}
+
 /// One copy of a gateway, whose books are all in memory.
 #[derive(Clone)]
 pub struct Gateway {
@@ -597,6 +602,10 @@ impl Gateway {
     }
 
     pub fn decide(&mut self, requests: &[Request]) -> (Vec<Decision>, Option<Payment>) {
+        self.decide_on_grounds(&asked(requests))
+    }
+
+    pub fn decide_on_grounds(&mut self, requests: &[Asked]) -> (Vec<Decision>, Option<Payment>) {
         if self.rehearses {
             let decide =
                 |books: &mut Books| Ok(self.writer.clone().decide(books, requests)?.decisions);

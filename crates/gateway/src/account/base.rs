@@ -1,7 +1,6 @@
 //! Writing the base with which an account's books begin, until the ledgers have one that is whole. That may be another copy's.
 
 use std::collections::VecDeque;
-use std::slice;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -119,7 +118,7 @@ impl<'a> BaseWriter<'a> {
             .get(place)
             .filter(|_| place < CHUNKS_IN_FLIGHT)
         {
-            let written = self.writer.decide(&mut self.books, slice::from_ref(chunk));
+            let written = self.writer.decide(&mut self.books, &[chunk.clone().into()]);
             let written = written.expect(IN_MEMORY);
             if let Some(flight) = written.flight {
                 self.network.submitter.send_all(vec![flight.payment], 0);

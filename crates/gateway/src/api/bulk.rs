@@ -12,6 +12,8 @@ use serde_json::{Value, json};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
+use trellis_books::Credential;
+
 use super::audited::Audited;
 use super::extract::{Caller, IdempotencyKey, InQuery};
 use super::payments::Wait;
@@ -113,7 +115,7 @@ pub async fn create_orders(
             ErrorCode::BadRequest.because(format!("a request has at most {MAX_ORDERS} orders"))
         );
     }
-    let (api, token, wait) = (&**api, &*caller.name, wait.duration());
+    let (api, token, wait) = (&**api, &caller.token, wait.duration());
     let answers = orders.into_iter().map(|order| async move {
         let key = order.key.clone();
         let (payment, error) = match carry_out(api, token, order, wait).await {
@@ -132,7 +134,7 @@ pub async fn create_orders(
 
 async fn carry_out(
     api: &Api,
-    token: &str,
+    token: &Credential,
     order: BulkOrder,
     wait: Duration,
 ) -> Result<Payment, ApiError> {
@@ -140,7 +142,7 @@ async fn carry_out(
     IdempotencyKey::check(key)?;
     let audited = |action| Audited {
         books: &api.books,
-        token,
+        token: token.name.as_str(),
         action,
         key: Some(key),
     };

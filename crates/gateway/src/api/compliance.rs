@@ -133,7 +133,7 @@ pub async fn decide_review(
 ) -> Reply<Review> {
     caller.needs(Scope::Review)?;
     api.orders
-        .decide_review(&id, &caller.name, decision)
+        .decide_review(&id, &caller.token, decision)
         .await
         .map(Json)
 }
@@ -169,7 +169,10 @@ pub async fn put_controls(
     InBody(change): InBody<ControlsChange>,
 ) -> Reply<Controls> {
     caller.needs(Scope::Review)?;
-    api.orders.change_controls(&name, &change).await.map(Json)
+    api.orders
+        .change_controls(&caller.token, &name, &change)
+        .await
+        .map(Json)
 }
 
 /// The audit log

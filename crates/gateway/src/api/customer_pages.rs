@@ -155,7 +155,9 @@ async fn control(
             blocked,
             daily_limits,
         };
-        api.orders.set_controls(id, &controls, Some(&shown)).await
+        api.orders
+            .set_controls(&caller.token, id, &controls, Some(&shown))
+            .await
     };
     let outcome = save.await;
     let present = match &outcome {

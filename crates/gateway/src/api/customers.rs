@@ -32,7 +32,7 @@ pub async fn put_customer(
     caller.needs(Scope::Customers)?;
     let may_take_phone = caller.needs(Scope::Pay).is_ok();
     api.orders
-        .put_customer(&id, &details, may_take_phone)
+        .put_customer(&caller.token, &id, &details, may_take_phone)
         .await
         .map(Json)
 }
@@ -88,6 +88,6 @@ pub async fn erase_customer(
     InBody(ErasureRequest {}): InBody<ErasureRequest>,
 ) -> Reply<Customer> {
     caller.needs(Scope::Erase)?;
-    api.orders.erase(&id).await?;
+    api.orders.erase(&caller.token, &id).await?;
     Ok(Json(find(&api, &id).await?))
 }

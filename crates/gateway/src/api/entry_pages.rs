@@ -182,7 +182,7 @@ async fn refund(
             ..RefundRequest::default()
         };
         api.remittances
-            .refund(&caller.name, key, id, &request, REPLY_TIME)
+            .refund(&caller.token, key, id, &request, REPLY_TIME)
             .await
     };
     let form = Form {

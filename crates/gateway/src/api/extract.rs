@@ -11,6 +11,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use utoipa::IntoParams;
 
+use trellis_books::Credential;
+
 use super::state::Api;
 use crate::config::{Scope, Token};
 use crate::error::{ApiError, ErrorCode};
@@ -20,7 +22,7 @@ const MAX_PAGE: u32 = 1_000;
 
 /// The token that came with the request.
 pub struct Caller {
-    pub name: String,
+    pub token: Credential,
     scopes: Vec<Scope>,
 }
 
@@ -49,8 +51,11 @@ impl FromRequestParts<Arc<Api>> for Caller {
             _ if presented_token(parts).is_some() => api.policy.settled().await?,
             _ => {}
         }
-        let Token { name, scopes, .. } = token_of(parts, api).ok_or_else(unknown)?;
-        Ok(Caller { name, scopes })
+        let known = token_of(parts, api).ok_or_else(unknown)?;
+        Ok(Caller {
+            token: api.policy.credential(&known).ok_or_else(unknown)?,
+            scopes: known.scopes,
+        })
     }
 }
 

@@ -370,12 +370,12 @@ async fn cancel(api: Shared, caller: Caller, InPath(id): InPath<String>, posted:
     )?;
     let ended = api
         .orders
-        .end_intent(&caller.name, IntentKind::Request, &id);
+        .end_intent(&caller.token, IntentKind::Request, &id);
     Ok(form.saved(ended.await.map(drop)).await)
 }
 
 async fn void(api: Shared, caller: Caller, InPath(id): InPath<String>, posted: Posted) -> Reply {
     let form = form(&api, &caller, &posted, HOLDS, posted.read(["search"])?[0])?;
-    let ended = api.orders.end_intent(&caller.name, IntentKind::Hold, &id);
+    let ended = api.orders.end_intent(&caller.token, IntentKind::Hold, &id);
     Ok(form.saved(ended.await.map(drop)).await)
 }

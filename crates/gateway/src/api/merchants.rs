@@ -56,7 +56,7 @@ pub async fn create_payment_request(
     InBody(request): InBody<NewRequestToPay>,
 ) -> Reply<RequestToPay> {
     caller.needs(Scope::Pay)?;
-    let made = api.orders.ask_for_payment(&caller.name, &key, &request);
+    let made = api.orders.ask_for_payment(&caller.token, &key, &request);
     made.await.map(Json)
 }
 
@@ -111,7 +111,7 @@ pub async fn cancel_payment_request(
     caller.needs(Scope::Pay)?;
     let ended = api
         .orders
-        .end_intent(&caller.name, IntentKind::Request, &id);
+        .end_intent(&caller.token, IntentKind::Request, &id);
     Ok(Json(api.books.show_request(&ended.await?)))
 }
 
@@ -146,7 +146,7 @@ pub async fn pay_payment_request(
     caller.needs(Scope::Pay)?;
     let paid = api
         .remittances
-        .pay_request(&caller.name, &key, request, wait.duration());
+        .pay_request(&caller.token, &key, request, wait.duration());
     paid.await.map(Json)
 }
 
@@ -163,7 +163,7 @@ pub async fn create_hold(
     InBody(request): InBody<NewHold>,
 ) -> Reply<Hold> {
     caller.needs(Scope::Pay)?;
-    Ok(Json(api.orders.hold(&caller.name, &key, &request).await?))
+    Ok(Json(api.orders.hold(&caller.token, &key, &request).await?))
 }
 
 /// List or search holds
@@ -210,7 +210,7 @@ pub async fn capture_hold(
     InBody(request): InBody<CaptureRequest>,
 ) -> Reply<Payment> {
     caller.needs(Scope::Pay)?;
-    let paid = api.orders.capture(&caller.name, &key, &id, &request);
+    let paid = api.orders.capture(&caller.token, &key, &id, &request);
     paid.await.map(Json)
 }
 
@@ -227,7 +227,7 @@ pub async fn void_hold(
     _: InBody<EndRequest>,
 ) -> Reply<Hold> {
     caller.needs(Scope::Pay)?;
-    let ended = api.orders.end_intent(&caller.name, IntentKind::Hold, &id);
+    let ended = api.orders.end_intent(&caller.token, IntentKind::Hold, &id);
     Ok(Json(api.books.show_hold(&ended.await?)))
 }
 
@@ -268,7 +268,7 @@ pub async fn refund_incoming(
     caller.needs(Scope::Pay)?;
     let paid = api
         .remittances
-        .refund(&caller.name, &key, &id, &request, wait.duration());
+        .refund(&caller.token, &key, &id, &request, wait.duration());
     paid.await.map(Json)
 }
 

@@ -51,7 +51,7 @@ pub async fn create_payment(
 ) -> Reply<Payment> {
     caller.needs(Scope::Pay)?;
     api.orders
-        .pay(&caller.name, &key, &request, wait.duration())
+        .pay(&caller.token, &key, &request, wait.duration())
         .await
         .map(Json)
 }
@@ -87,7 +87,7 @@ pub async fn create_freeze(
 ) -> Reply<Payment> {
     caller.needs(Scope::Issuer)?;
     api.orders
-        .freeze(&caller.name, &key, &request, wait.duration())
+        .freeze(&caller.token, &key, &request, wait.duration())
         .await
         .map(Json)
 }

@@ -152,7 +152,10 @@ fn explain(cause: PauseCause) -> Option<&'static str> {
 /// A form for each thing that the viewer may do to it now.
 fn actions(it: &Payout, viewer: &Caller) -> Markup {
     use PayoutStatus::{AwaitingApproval, Cancelled, Cancelling, Paused, Running};
-    let (awaits, is_own) = (it.status == AwaitingApproval, it.ordered_by == viewer.name);
+    let (awaits, is_own) = (
+        it.status == AwaitingApproval,
+        it.ordered_by == viewer.token.name.as_str(),
+    );
     let offers = [
         ("approve", "Approve", awaits && !is_own),
         ("reject", "Reject", awaits && !is_own),

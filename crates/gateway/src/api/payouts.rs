@@ -118,7 +118,7 @@ pub async fn create_payout(
     let (_room, body) = timeout(UPLOAD_TIME, upload).await.map_err(late)?;
     let body = body.map_err(|_| too_long())?;
     api.payouts
-        .order(&caller.name, &key, format, body)
+        .order(&caller.token, &key, format, body)
         .await
         .map(Json)
 }
@@ -314,7 +314,7 @@ pub async fn steer(
     let (action, scope) = action_named(name)
         .ok_or_else(|| ErrorCode::BadRequest.because("that cannot be done to a payout"))?;
     caller.needs(scope)?;
-    api.payouts.steer(id, &caller.name, action, version).await
+    api.payouts.steer(id, &caller.token, action, version).await
 }
 
 macro_rules! steering_routes {

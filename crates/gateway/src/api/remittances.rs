@@ -67,7 +67,7 @@ pub async fn create_remittance(
 ) -> Reply<Payment> {
     caller.needs(Scope::Pay)?;
     api.remittances
-        .remit(&caller.name, &key, request, wait.duration())
+        .remit(&caller.token, &key, request, wait.duration())
         .await
         .map(Json)
 }
@@ -89,7 +89,7 @@ pub async fn create_refund(
 ) -> Reply<Payment> {
     caller.needs(Scope::Pay)?;
     api.remittances
-        .refund(&caller.name, &key, &reference, &request, wait.duration())
+        .refund(&caller.token, &key, &reference, &request, wait.duration())
         .await
         .map(Json)
 }
@@ -119,7 +119,7 @@ pub async fn put_rate(
 ) -> Reply<Rate> {
     caller.needs(Scope::Desk)?;
     api.remittances
-        .set_rate(&buys, &sells, &request)
+        .set_rate(&caller.token, &buys, &sells, &request)
         .await
         .map(Json)
 }

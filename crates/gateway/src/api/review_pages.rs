@@ -57,7 +57,7 @@ async fn reviews(api: Shared, caller: Caller, uri: Uri) -> Reply {
 fn review_card(review: &Review, viewer: &Caller, note: &str) -> Markup {
     let (proposal, is_own) = (
         &review.proposal,
-        review.token.as_deref() == Some(&viewer.name),
+        review.token.as_deref() == Some(viewer.token.name.as_str()),
     );
     let is_credit = proposal.direction == Direction::In;
     let parties = serde_json::from_value(proposal.subject["ivms101"].clone()).ok();
@@ -115,7 +115,7 @@ async fn decide(api: Shared, caller: Caller, InPath(id): InPath<String>, posted:
         back: "/office/reviews".into(),
         posted: &posted,
     };
-    let decided = api.orders.decide_review(&id, &caller.name, decision);
+    let decided = api.orders.decide_review(&id, &caller.token, decision);
     let Err(error) = decided.await else {
         return Ok(form.done());
     };

@@ -38,7 +38,7 @@ pub async fn create_treasury_order(
 ) -> Reply<TreasuryOrder> {
     caller.needs(Scope::Treasury)?;
     api.treasury
-        .place(&caller.name, &key, &request)
+        .place(&caller.token, &key, &request)
         .await
         .map(Json)
 }
@@ -87,7 +87,7 @@ pub async fn cancel_treasury_order(
     _: InBody<EndRequest>,
 ) -> Reply<TreasuryOrder> {
     caller.needs(Scope::Treasury)?;
-    api.treasury.cancel(&caller.name, &id).await.map(Json)
+    api.treasury.cancel(&caller.token, &id).await.map(Json)
 }
 
 /// As the issuer, say that the bank transfer has been received or sent
@@ -103,7 +103,7 @@ pub async fn complete_treasury_order(
     InBody(it): InBody<IssuersDecision>,
 ) -> Reply<TreasuryOrder> {
     caller.needs(Scope::Treasury)?;
-    let decided = api.treasury.decide(&caller.name, &id, true, &it.note);
+    let decided = api.treasury.decide(&caller.token, &id, true, &it.note);
     decided.await.map(Json)
 }
 
@@ -120,7 +120,7 @@ pub async fn reject_treasury_order(
     InBody(it): InBody<IssuersDecision>,
 ) -> Reply<TreasuryOrder> {
     caller.needs(Scope::Treasury)?;
-    let decided = api.treasury.decide(&caller.name, &id, false, &it.note);
+    let decided = api.treasury.decide(&caller.token, &id, false, &it.note);
     decided.await.map(Json)
 }
 
@@ -148,6 +148,6 @@ pub async fn set_threshold(
     InBody(request): InBody<ThresholdRequest>,
 ) -> Reply<Threshold> {
     caller.needs(Scope::Treasury)?;
-    let set = (api.treasury).set_threshold(&customer, &asset, &request.below);
+    let set = (api.treasury).set_threshold(&caller.token, &customer, &asset, &request.below);
     set.await.map(Json)
 }

@@ -176,7 +176,7 @@ async fn place(api: Shared, caller: Caller, posted: Posted) -> Reply<Response> {
             asset: asset.trim().to_uppercase(),
             bank_reference: bank_reference.trim().into(),
         };
-        (api.treasury.place(&caller.name, key, &request).await).map(drop)
+        (api.treasury.place(&caller.token, key, &request).await).map(drop)
     };
     let outcome = placed.await;
     Ok(form
@@ -194,7 +194,7 @@ async fn decide(
     let outcome = match posted.read(["decision", "note"])? {
         [decision @ ("complete" | "reject"), note] => {
             let decided =
-                (api.treasury).decide(&caller.name, &id, decision == "complete", note.trim());
+                (api.treasury).decide(&caller.token, &id, decision == "complete", note.trim());
             decided.await.map(drop)
         }
         _ => Err(ErrorCode::BadRequest.because("choose complete or reject")),
@@ -211,7 +211,7 @@ async fn cancel(
     posted: Posted,
 ) -> Reply<Response> {
     let form = form(&api, &caller, &posted)?;
-    let outcome = api.treasury.cancel(&caller.name, &id).await;
+    let outcome = api.treasury.cancel(&caller.token, &id).await;
     Ok(form.saved(outcome.map(drop)).await)
 }
 
@@ -220,7 +220,9 @@ async fn watch(api: Shared, caller: Caller, posted: Posted) -> Reply<Response> {
     let [customer, asset, below] = posted.read(["customer", "asset", "below"])?;
     let set = async {
         let (asset, below) = (asset.trim().to_uppercase(), read_amount(below)?);
-        let set = api.treasury.set_threshold(customer.trim(), &asset, &below);
+        let set = api
+            .treasury
+            .set_threshold(&caller.token, customer.trim(), &asset, &below);
         set.await.map(drop)
     };
     let outcome = set.await;

@@ -56,9 +56,9 @@ async fn decide(
 ) -> trellis_books::Written {
     let mut phones = Phones::default();
     let promised = books.working.catch_up().await.unwrap();
-    let written = books
-        .working
-        .read(promised, &mut phones, |rows| writer.decide(rows, requests));
+    let written = books.working.read(promised, &mut phones, |rows| {
+        writer.decide(rows, &asked(requests))
+    });
     written.await.unwrap()
 }
 

@@ -27,7 +27,10 @@ pub async fn ahead_of_deciding(
     let (mut jobs, network) = (Vec::new(), books.network());
     while let count @ 1.. = arrivals.recv_many(&mut jobs, MOST_AT_ONCE).await {
         let began = Instant::now();
-        fetch(&books, &jobs, |job, tables| job.0.foresee(&network, tables)).await;
+        fetch(&books, &jobs, |job, tables| {
+            job.0.request.foresee(&network, tables)
+        })
+        .await;
         jobs.drain(..).for_each(|job| _ = writer.send(job));
         if count > 1 {
             sleep_until(began + REQUESTS_GAP).await;

@@ -2,13 +2,13 @@
 
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use trellis_books::rows::Answered;
-use trellis_books::{Decision, Request};
+use trellis_books::{Asked, Decision};
 use trellis_ledger::accounts::Transfer;
 
 use crate::error::ApiError;
 
 pub struct Outcome {
-    /// Never `Recorded` or `Wait`. A request whose append has been posted is `Done`.
+    /// Never `Recorded`, `Wait` or `Behind`. A request whose append has been posted is `Done`.
     pub decision: Decision,
     /// What the posted books have under the request's idempotency key.
     pub answer: Option<Answered>,
@@ -21,4 +21,4 @@ pub struct Asker {
     pub _place: OwnedSemaphorePermit,
 }
 
-pub type Job = (Request, Asker);
+pub type Job = (Asked, Asker);

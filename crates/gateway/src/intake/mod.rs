@@ -7,13 +7,14 @@ mod writing;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
-use trellis_books::Request;
+use trellis_books::{Asked, Authority, Decision, Grounds, Request, Stamp};
 use trellis_ledger::accounts::Transfer;
 
 pub use self::job::Outcome;
@@ -29,6 +30,12 @@ const MAX_REQUESTS: usize = 65_536;
 /// How long a copy whose appends keep losing asks balancers to stay away.
 const STARVED_TIME: Duration = Duration::from_secs(10);
 const WAKING_TIME: Duration = Duration::from_secs(10);
+
+/// The grounds of a request that has just come. Keep them through all its attempts.
+pub fn grounds(authority: impl Into<Authority>) -> Grounds {
+    static NEXT: AtomicU64 = AtomicU64::new(1);
+    Grounds::new(authority.into(), Stamp(NEXT.fetch_add(1, Ordering::SeqCst)))
+}
 
 #[derive(Clone)]
 pub struct Intake {
@@ -70,8 +77,13 @@ impl Intake {
 
     /// Decides `request` again and again, until the posted books have its outcome. At the `deadline`, or when this is dropped,
     /// the request is withdrawn, but an append that has it may still be accepted.
-    pub async fn ask(&self, request: Request, deadline: Instant) -> Result<Outcome, ApiError> {
-        self.enqueue(request, deadline, None).await
+    pub async fn ask(
+        &self,
+        request: Request,
+        grounds: &Grounds,
+        deadline: Instant,
+    ) -> Result<Outcome, ApiError> {
+        self.enqueue(request, grounds, deadline, None).await
     }
 
     /// The same, and `transfers` gets the transfer that it initiates or authorizes as soon as its append has left. If
@@ -79,17 +91,38 @@ impl Intake {
     pub async fn ask_telling(
         &self,
         request: Request,
+        grounds: &Grounds,
         deadline: Instant,
         transfers: mpsc::UnboundedSender<Transfer>,
     ) -> Result<Outcome, ApiError> {
-        self.enqueue(request, deadline, Some(transfers)).await
+        self.enqueue(request, grounds, deadline, Some(transfers))
+            .await
+    }
+
+    /// Returns once the books have every ledger that had closed when the request with those `grounds` came. A final "no" that
+    /// the writer does not record must be judged after this. The decision is `Done` if the grounds still hold.
+    pub async fn await_the_present(
+        &self,
+        grounds: &Grounds,
+        deadline: Instant,
+    ) -> Result<Decision, ApiError> {
+        Ok(self
+            .ask(Request::CatchUp, grounds, deadline)
+            .await?
+            .decision)
     }
 
     /// One empty append at a time, however many requests wait.
     pub async fn wake_network_when_wanted(self, books: Arc<Books>) -> Infallible {
         loop {
             books.until_a_ledger_is_wanted().await;
-            let _ = self.ask(Request::Ping, Instant::now() + WAKING_TIME).await;
+            let _ = self
+                .ask(
+                    Request::Ping,
+                    &grounds(Authority::Gateway),
+                    Instant::now() + WAKING_TIME,
+                )
+                .await;
         }
     }
 
@@ -106,6 +139,7 @@ impl Intake {
     async fn enqueue(
         &self,
         request: Request,
+        grounds: &Grounds,
         deadline: Instant,
         transfers: Option<mpsc::UnboundedSender<Transfer>>,
     ) -> Result<Outcome, ApiError> {
@@ -116,7 +150,10 @@ impl Intake {
         let (reply, outcome) = oneshot::channel();
         let is_change = matches!(request, Request::Change { .. });
         let _ = self.jobs.send((
-            request,
+            Asked {
+                request,
+                grounds: grounds.clone(),
+            },
             Asker {
                 reply,
                 transfers,

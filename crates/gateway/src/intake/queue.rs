@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use trellis_books::{Change, Request};
+use trellis_books::{Asked, Change, Request, Writer};
 
 use super::job::Job;
 
@@ -18,11 +18,14 @@ pub struct Queue {
     pub has_backlog: bool,
     /// To be decided once the books have moved on, or a flight has ended.
     pub parked: Vec<Job>,
+    /// To be decided once the books are present for them.
+    pub behind: Vec<Job>,
 }
 
 impl Queue {
     pub fn is_empty(&self) -> bool {
-        self.new.len() + self.early.len() + self.due.len() + self.parked.len() == 0
+        self.new.len() + self.early.len() + self.due.len() + self.parked.len() + self.behind.len()
+            == 0
     }
 
     pub fn drop_unwanted(&mut self) {
@@ -47,10 +50,15 @@ impl Queue {
         self.due.extend(jobs.filter(is_wanted));
     }
 
-    /// Makes the parked ones due, after those whose appends were `given_up`.
-    pub fn wake(&mut self, given_up: Vec<Job>) {
+    /// Makes those due whose appends were `given_up`, then the parked ones, and then those that await no witness any more.
+    pub fn wake(&mut self, given_up: Vec<Job>, writer: &Writer) {
         let before = self.due.len();
-        let again = given_up.into_iter().chain(self.parked.drain(..));
+        let witnessed =
+            (self.behind).extract_if(.., |it| !writer.awaits_witness(it.0.grounds.came));
+        let again = given_up
+            .into_iter()
+            .chain(self.parked.drain(..))
+            .chain(witnessed);
         self.due.extend(again.filter(is_wanted));
         if !self.has_backlog {
             self.due.rotate_left(before);
@@ -69,17 +77,23 @@ impl Queue {
             early,
             due,
             parked,
+            behind,
             ..
         } = std::mem::take(self);
         let early = early.into_iter().flat_map(|(_, jobs)| jobs);
-        let all = parked.into_iter().chain(due).chain(early).chain(new);
+        let all = parked
+            .into_iter()
+            .chain(behind)
+            .chain(due)
+            .chain(early)
+            .chain(new);
         let (blocks, rest) = all.partition(is_block);
         self.new = blocks;
         rest
     }
 }
 
-fn is_block((request, _): &Job) -> bool {
+fn is_block((Asked { request, .. }, _): &Job) -> bool {
     matches!(request, Request::Change { change: Change::Controls(controls), .. } if controls.blocked)
 }
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use trellis_books::rows::{Head, Link};
-use trellis_books::{Books as Rows, Decision, Flight, Request, Writer};
+use trellis_books::{Asked, Books as Rows, Decision, Flight, Request, Writer};
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::{Act, Transfer};
 
@@ -247,7 +247,7 @@ impl Writing {
                     .due
                     .iter()
                     .take(FETCHED_AT_ONCE)
-                    .map(|job| &job.0),
+                    .map(|job| &job.0.request),
             );
             let later = self.queue.due.len() - requests.len();
             let mut unforeseen = Some(requests);
@@ -285,8 +285,12 @@ impl Writing {
         if self.writer.keys.len() != self.books.seeds().all().len() {
             self.writer.keys = self.books.seeds().account_keys();
         }
-        self.writer.least_amounts = self.books.rulebook().junk.min_amounts.clone();
-        self.writer.clock_ms = now_ms();
+        let rulebook = self.books.rulebook();
+        self.writer.least_amounts = rulebook.junk.min_amounts.clone();
+        let freezable = (0..).zip(&rulebook.assets).filter(|(_, it)| it.freezable);
+        self.writer.freezable = freezable.map(|(id, _)| id).collect();
+        // Anew for each turn, since a snapshot of this process's memory may be started twice.
+        (self.writer.clock_ms, self.writer.entropy) = (now_ms(), Hash(rand::random()));
     }
 
     /// Ends the jobs whose appends `head` has posted, and makes those due that may now be decided otherwise.
@@ -309,7 +313,7 @@ impl Writing {
             }
         }
         if has_moved {
-            self.queue.wake(again);
+            self.queue.wake(again, &self.writer);
         }
         self.losses += u32::from(has_lost);
         if has_lost && self.losses >= MOST_LOSSES {
@@ -342,6 +346,7 @@ impl Writing {
             match decision {
                 Decision::Recorded => recorded.push(job),
                 Decision::Wait if place < written.fitted => self.queue.parked.push(job),
+                Decision::Behind => self.queue.behind.push(job),
                 Decision::Wait => left_over.push(job),
                 decision => self.ended.push((job, Ok(decision))),
             }
@@ -356,13 +361,13 @@ impl Writing {
     fn launch(&mut self, flight: Flight, jobs: Vec<Job>) {
         self.metrics.payments_signed.inc_by(
             jobs.iter()
-                .filter(|(it, _)| matches!(it, Request::Order(_)))
+                .filter(|(it, _)| matches!(it.request, Request::Order(_)))
                 .count() as u64,
         );
         self.submitter.send(flight.payment.clone(), 0);
         let _ = self.new_transfers.send(flight.transfers().collect());
         let mut transfers = self.transfers_in(&flight);
-        for (request, asker) in &jobs {
+        for (Asked { request, .. }, asker) in &jobs {
             let transfer = match request {
                 Request::Authorize { transfer, .. } => Some(transfer.clone()),
                 _ => request
@@ -398,7 +403,7 @@ impl Writing {
         if self.ended.is_empty() {
             return Ok(());
         }
-        let ids = Vec::from_iter(self.ended.iter().map(|((request, _), _)| request.payment()));
+        let ids = Vec::from_iter(self.ended.iter().map(|((it, _), _)| it.request.payment()));
         let find = |rows: &mut Rows| {
             Ok(Vec::from_iter(
                 ids.iter()

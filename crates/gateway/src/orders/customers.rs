@@ -7,11 +7,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use trellis_books::records::{self, Profile};
-use trellis_books::{Change, Decision, Money, Request, Text};
+use trellis_books::{Authority, Change, Credential, Decision, Money, Request, Text};
 
 use super::{Orders, unrecorded};
 use crate::books::{Contact, Known, show_customer};
 use crate::error::{ErrorCode, Reply};
+use crate::intake::grounds;
 use crate::model::{
     Controls, ControlsChange, Customer, CustomerDetails, check_id, id_or_phone, to_text,
 };
@@ -24,10 +25,12 @@ impl Orders {
     /// have it receive that customer's remittances, so only a caller that `may_take_phone` can.
     pub async fn put_customer(
         &self,
+        by: impl Into<Authority>,
         id: &str,
         details: &CustomerDetails,
         may_take_phone: bool,
     ) -> Reply<Customer> {
+        let grounds = grounds(by);
         check_id(id)?;
         details.check()?;
         let (id, mut first_read) = (id_or_phone(id)?, None);
@@ -60,7 +63,10 @@ impl Orders {
                     may_take_phone,
                 },
             );
-            match self.ask(Request::Change { change, since }).await? {
+            match self
+                .ask(Request::Change { change, since }, &grounds)
+                .await?
+            {
                 Decision::Done => return Ok(shown),
                 Decision::Overtaken => {}
                 decision => return Err(unrecorded(decision)),
@@ -76,7 +82,11 @@ impl Orders {
     ) -> Reply<Vec<Customer>> {
         let mut started = customers.into_iter().map(|(id, details)| {
             let orders = self.clone();
-            tokio::spawn(async move { orders.put_customer(&id, &details, true).await })
+            tokio::spawn(async move {
+                orders
+                    .put_customer(Authority::Gateway, &id, &details, true)
+                    .await
+            })
         });
         let (mut running, mut done) = (
             VecDeque::from_iter(started.by_ref().take(CUSTOMERS_AT_ONCE)),
@@ -132,8 +142,13 @@ impl Orders {
         }
     }
 
-    pub async fn change_controls(&self, id: &str, change: &ControlsChange) -> Reply<Controls> {
-        self.put_controls(id, |present| Ok(change.applied_to(present)))
+    pub async fn change_controls(
+        &self,
+        token: &Credential,
+        id: &str,
+        change: &ControlsChange,
+    ) -> Reply<Controls> {
+        self.put_controls(token, id, |present| Ok(change.applied_to(present)))
             .await
     }
 
@@ -141,6 +156,7 @@ impl Orders {
     /// the new ones.
     pub async fn set_controls(
         &self,
+        token: &Credential,
         id: &str,
         controls: &Controls,
         shown: Option<&Controls>,
@@ -153,16 +169,17 @@ impl Orders {
             )),
         }
         };
-        self.put_controls(id, wanted).await.map(drop)
+        self.put_controls(token, id, wanted).await.map(drop)
     }
 
     async fn put_controls(
         &self,
+        token: &Credential,
         id: &str,
         wanted: impl Fn(&Controls) -> Reply<Controls>,
     ) -> Reply<Controls> {
         self.books.needs_compliance()?;
-        let mut first_read = None;
+        let (grounds, mut first_read) = (grounds(token), None);
         for _ in 0..2 {
             let (ledger, row) = self.books.existing_customer(id).await?;
             let controls = wanted(&self.books.show_controls(&row.controls))?;
@@ -173,7 +190,10 @@ impl Orders {
                 Change::Controls(record.await?),
                 *first_read.get_or_insert(ledger),
             );
-            match self.ask(Request::Change { change, since }).await? {
+            match self
+                .ask(Request::Change { change, since }, &grounds)
+                .await?
+            {
                 Decision::Done => return Ok(controls),
                 Decision::Overtaken => {}
                 decision => return Err(unrecorded(decision)),

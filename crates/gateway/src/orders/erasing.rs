@@ -3,23 +3,27 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use trellis_books::{Change, Decision, Request};
+use trellis_books::{Change, Credential, Decision, Request};
 
 use super::{Orders, PATIENCE, unrecorded};
 use crate::error::{ErrorCode, Reply};
+use crate::intake::grounds;
 use crate::model::{check_id, id_or_phone};
 
 const POLL: Duration = Duration::from_millis(100);
 
 impl Orders {
     /// Returns once nothing is left of them. A request that finds an erasure under way only waits for that.
-    pub async fn erase(&self, id: &str) -> Reply<()> {
+    pub async fn erase(&self, token: &Credential, id: &str) -> Reply<()> {
         check_id(id)?;
         let (since, row) = self.books.existing_customer(id).await?;
         let id = id_or_phone(id)?;
         if row.profile.details.is_some() || !self.books.is_being_erased(&id).await? {
             let change = Change::Erasure(id.clone());
-            match self.ask(Request::Change { change, since }).await? {
+            match self
+                .ask(Request::Change { change, since }, &grounds(token))
+                .await?
+            {
                 Decision::Done => {}
                 decision => return Err(unrecorded(decision)),
             }

@@ -5,21 +5,22 @@ use std::time::Duration;
 use serde_json::json;
 use trellis_books::records::{Answer, Destination, Ending, Intent, Purpose, Reason};
 use trellis_books::rows::{Answered, Intended, IntentState};
-use trellis_books::{Decision, Id, Placement, Request};
+use trellis_books::{Credential, Decision, Id, Placement, Request};
 
 use super::ordering::{Named, Ordering};
 use super::payments::read_reference;
 use super::{Orders, unrecorded};
 use crate::error::{ErrorCode, Reply};
+use crate::intake::grounds;
 use crate::model::{
     CaptureRequest, Hold, IntentKind, NewHold, NewRequestToPay, Payment, PaymentKind, QrPayment,
-    RequestToPay, id_or_phone, lifetime_ms, to_text,
+    RequestToPay, id_or_phone, lifetime_ms,
 };
 
 impl Orders {
     pub async fn ask_for_payment(
         &self,
-        token: &str,
+        token: &Credential,
         key: &str,
         request: &NewRequestToPay,
     ) -> Reply<RequestToPay> {
@@ -38,14 +39,18 @@ impl Orders {
         });
         let asked = self
             .intake
-            .ask(Request::AskForPayment { intent, named }, it.patience())
+            .ask(
+                Request::AskForPayment { intent, named },
+                &it.grounds,
+                it.patience(),
+            )
             .await?;
         let answered = asked.answer.ok_or_else(|| unrecorded(asked.decision))?;
         let row = self.made_by(&it, answered, IntentKind::Request).await?;
         Ok(self.books.show_request(&row))
     }
 
-    pub async fn hold(&self, token: &str, key: &str, request: &NewHold) -> Reply<Hold> {
+    pub async fn hold(&self, token: &Credential, key: &str, request: &NewHold) -> Reply<Hold> {
         let money = self.read_money(&request.amount, &request.asset).await?;
         let lifetime_ms = lifetime_ms(request.expires_in_s)?;
         let mut it = self.begin(token, key, PaymentKind::Hold, request, Duration::ZERO)?;
@@ -72,7 +77,7 @@ impl Orders {
 
     pub async fn capture(
         &self,
-        token: &str,
+        token: &Credential,
         key: &str,
         hold: &str,
         request: &CaptureRequest,
@@ -115,10 +120,17 @@ impl Orders {
     }
 
     /// Cancels a request or voids a hold. One that has ended unpaid stays as it is, so this needs no idempotency key.
-    pub async fn end_intent(&self, token: &str, kind: IntentKind, id: &str) -> Reply<Intended> {
+    pub async fn end_intent(
+        &self,
+        token: &Credential,
+        kind: IntentKind,
+        id: &str,
+    ) -> Reply<Intended> {
         let intent = self.books.intent(kind, kind.read(id)?).await?.intent.key.id;
-        let by = Some(to_text("a token's name", token)?);
-        let decision = self.ask(Request::End(Ending { intent, by })).await?;
+        let by = Some(token.name.clone());
+        let decision = self
+            .ask(Request::End(Ending { intent, by }), &grounds(token))
+            .await?;
         let row = self.books.intent(kind, intent).await?;
         match row.state {
             IntentState::Paid(_) => Err(Reason::AlreadyPaid.into()),

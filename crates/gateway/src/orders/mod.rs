@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use trellis_books::{Decision, Request};
+use trellis_books::{Decision, Grounds, Request};
 
 pub use self::ordering::{Cleared, Ordering};
 use crate::books::Books;
@@ -46,10 +46,10 @@ impl Orders {
     }
 
     /// For a request that has no idempotency key.
-    async fn ask(&self, request: Request) -> Reply<Decision> {
+    async fn ask(&self, request: Request, grounds: &Grounds) -> Reply<Decision> {
         Ok(self
             .intake
-            .ask(request, Instant::now() + PATIENCE)
+            .ask(request, grounds, Instant::now() + PATIENCE)
             .await?
             .decision)
     }

@@ -8,19 +8,21 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use trellis_books::records::{Attempt, Destination, Key, Order, Reason, Referral, Refusal};
 use trellis_books::rows::Answered;
-use trellis_books::{Decision, Money, Placement, Request, Text};
+use trellis_books::{Authority, Credential, Decision, Grounds, Money, Placement, Request, Text};
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::Transfer;
 
 use super::{Orders, PATIENCE, unrecorded};
 use crate::books::show_customer;
 use crate::error::{ApiError, ErrorCode, Reply};
-use crate::intake::Outcome;
+use crate::intake::{Outcome, grounds};
 use crate::model::{Customer, HeldRequest, PaymentKind, Verdict, id_or_phone, is_phone, to_text};
 
 /// A request with an idempotency key.
 pub struct Ordering {
     pub key: Key,
+    /// Add to its premises whatever the order, or its refusal, goes by.
+    pub grounds: Grounds,
     /// Until when its reply waits for a payment that is pending.
     pub deadline: Instant,
     pub(super) asked: HeldRequest,
@@ -76,7 +78,7 @@ pub(super) struct Named<const N: usize> {
 impl Orders {
     pub fn begin(
         &self,
-        token: &str,
+        token: &Credential,
         key: &str,
         kind: PaymentKind,
         request: &impl Serialize,
@@ -93,8 +95,9 @@ impl Orders {
                 id: keys.id_of_key(key),
                 text: to_text("the header Idempotency-Key", key)?,
                 request: keys.tag("request", request.to_string().as_bytes()),
-                token: to_text("a token's name", token)?,
+                token: token.name.clone(),
             },
+            grounds: grounds(token),
             deadline: Instant::now() + wait,
             asked: HeldRequest { kind, request },
             attempt: None,
@@ -175,9 +178,14 @@ impl Orders {
             details,
             attempt: it.attempt.clone(),
         };
+        // Stored work must be able to end after its token has been revoked.
+        let mut grounds = it.grounds.clone();
+        if let Authority::Token(Credential { secret: None, .. }) = grounds.authority {
+            grounds.authority = Authority::Gateway;
+        }
         match self
             .intake
-            .ask(Request::Refuse { refusal, payer }, it.patience())
+            .ask(Request::Refuse { refusal, payer }, &grounds, it.patience())
             .await?
         {
             Outcome {
@@ -201,10 +209,10 @@ impl Orders {
             let Outcome { decision, answer } = match transfers.clone() {
                 Some(transfers) => {
                     self.intake
-                        .ask_telling(request, it.patience(), transfers)
+                        .ask_telling(request, &it.grounds, it.patience(), transfers)
                         .await?
                 }
-                None => self.intake.ask(request, it.patience()).await?,
+                None => self.intake.ask(request, &it.grounds, it.patience()).await?,
             };
             let order = &placement.order;
             let first = match decision {
@@ -226,7 +234,12 @@ impl Orders {
                 placement.is_screened = true;
                 continue;
             };
-            match self.intake.ask(first, it.patience()).await?.decision {
+            match self
+                .intake
+                .ask(first, &it.grounds, it.patience())
+                .await?
+                .decision
+            {
                 Decision::Done | Decision::Held => {}
                 decision => return Err(unrecorded(decision)),
             }

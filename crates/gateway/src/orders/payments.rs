@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use trellis_books::records::{Destination, Reason};
-use trellis_books::{Freezing, Money, Placement, Text};
+use trellis_books::{Credential, Freezing, Money, Placement, Text};
 use trellis_ledger::accounts::{Move, Payee, Terms};
 use trellis_ledger::{AssetId, MAX_REFERENCE_BYTES, PublicKey, SecretKey};
 
@@ -26,7 +26,7 @@ enum Party {
 impl Orders {
     pub async fn pay(
         &self,
-        token: &str,
+        token: &Credential,
         key: &str,
         request: &PaymentRequest,
         wait: Duration,
@@ -132,7 +132,7 @@ impl Orders {
     /// An order about a customer covers its address under each seed, however it is named.
     pub async fn freeze(
         &self,
-        token: &str,
+        token: &Credential,
         key: &str,
         request: &FreezeRequest,
         wait: Duration,

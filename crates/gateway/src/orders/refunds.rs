@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use serde_json::json;
-use trellis_books::Id;
 use trellis_books::records::{Destination, Purpose};
+use trellis_books::{Credential, Id};
 
 use super::Orders;
 use crate::error::{ErrorCode, Reply};
@@ -14,7 +14,7 @@ impl Orders {
     /// Returns money to the payer of the order `of`.
     pub async fn refund(
         &self,
-        token: &str,
+        token: &Credential,
         key: &str,
         of: Id,
         request: &RefundRequest,

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use trellis_books::records::ReviewState::{self, Allowed, Held, Refused};
 use trellis_books::records::{self, Verdict};
-use trellis_books::{Decision, Money, Request};
+use trellis_books::{Credential, Decision, Money, Request};
 
 use super::{Orders, unrecorded};
 use crate::error::{ErrorCode, Reply};
+use crate::intake::grounds;
 use crate::model::{
-    self, Direction, PaymentKind, Proposal, Review, ReviewDecision, Screening, check_text, to_text,
+    self, Direction, PaymentKind, Proposal, Review, ReviewDecision, Screening, check_text,
 };
 
 impl Orders {
@@ -17,7 +18,7 @@ impl Orders {
     pub async fn decide_review(
         &self,
         id: &str,
-        token: &str,
+        token: &Credential,
         ReviewDecision { allow, note }: ReviewDecision,
     ) -> Reply<Review> {
         note.iter()
@@ -42,10 +43,9 @@ impl Orders {
 
     /// The gateway sends an allowed payment's request again with no token, so whoever can write to the database must not be
     /// able to make one up.
-    pub async fn check_asked_for(&self, review: &Review) -> Reply<()> {
+    pub async fn check_asked_for(&self, token: &Credential, review: &Review) -> Reply<()> {
         let row = self.books.review_row(&review.id).await?;
-        let [token, key] =
-            [&review.token, &review.idempotency_key].map(|it| it.as_deref().unwrap_or_default());
+        let key = review.idempotency_key.as_deref().unwrap_or_default();
         let asked = self.begin(
             token,
             key,
@@ -118,16 +118,16 @@ impl Orders {
         &self,
         review: &records::Review,
         state: ReviewState,
-        token: Option<&str>,
+        token: Option<&Credential>,
         note: Option<String>,
     ) -> Reply<Decision> {
         let verdict = Verdict {
             review: review.id.clone(),
             state,
-            by: token.map(|it| to_text("a token's name", it)).transpose()?,
+            by: token.map(|it| it.name.clone()),
             details: self.keep_any(&review.customer, note).await?,
         };
-        self.ask(Request::Verdict(verdict)).await
+        self.ask(Request::Verdict(verdict), &grounds(token)).await
     }
 
     pub(super) fn approval_reason(&self, Money { asset, amount }: Money) -> String {

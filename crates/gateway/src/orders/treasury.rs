@@ -2,22 +2,28 @@
 
 use tokio::time::Instant;
 use trellis_books::records::TreasuryOrder;
-use trellis_books::{Decision, Id, Request, Text};
+use trellis_books::{Credential, Decision, Id, Request};
 
 use super::{Orders, PATIENCE, unrecorded};
 use crate::error::Reply;
+use crate::intake::grounds;
 
 impl Orders {
     /// Returns the order as it then stands, which another step of the same version may have taken elsewhere.
     pub async fn record_step(
         &self,
         order: TreasuryOrder,
-        by: Option<Text>,
+        by: Option<&Credential>,
     ) -> Reply<TreasuryOrder> {
         let (id, order) = (order.id, order.into());
-        let asked = (self.intake).ask(Request::Treasury { order, by }, Instant::now() + PATIENCE);
+        let (grounds, by) = (grounds(by), by.map(|it| it.name.clone()));
+        let asked = (self.intake).ask(
+            Request::Treasury { order, by },
+            &grounds,
+            Instant::now() + PATIENCE,
+        );
         match asked.await?.decision {
-            Decision::Done => self.last_step(id).await,
+            Decision::Done | Decision::Other => self.last_step(id).await,
             decision => Err(unrecorded(decision)),
         }
     }

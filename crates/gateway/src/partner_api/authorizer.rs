@@ -6,15 +6,15 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use trellis_books::records::{Credit, Reason};
-use trellis_books::{Decision, Id, Request};
+use trellis_books::{Authority, Decision, Grounds, Id, Request};
 
 use super::desk::Desk;
 use super::payee::{Payees, Welcome};
 use crate::books::{Books, Disclosure, Offered, Offers};
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode, Reply};
-use crate::intake::Intake;
-use crate::model::{id_or_phone, is_phone};
+use crate::intake::{Intake, grounds};
+use crate::model::{id_or_phone, is_phone, to_text};
 use crate::partners::{Acceptance, Offer};
 
 /// How long an offer may wait for the partner's earlier transfers to end.
@@ -46,6 +46,7 @@ impl Authorizer {
 
     /// Making the same offer again is harmless.
     pub(super) async fn consider(&self, firm: &str, offer: &Offer) -> Reply<Acceptance> {
+        let grounds = grounds(Authority::Partner(to_text("a firm", firm)?));
         let (network, me, path) = (self.books.network(), self.books.address(), &offer.path);
         let malformed = || {
             ErrorCode::BadRequest.because("that is no transfer that its account could be party to")
@@ -100,7 +101,7 @@ impl Authorizer {
             phone,
         };
         let deadline = Instant::now() + PATIENCE;
-        if let Some(decision) = self.send(request, deadline).await? {
+        if let Some(decision) = self.send(request, grounds, deadline).await? {
             return Err(declined(decision, is_desk));
         }
         Ok(match welcome.map(|it| (it.described, it.disclosure)) {
@@ -139,15 +140,23 @@ impl Authorizer {
 
     /// Returns as soon as the authorization has left, or else with the decision against it. That it has left promises nothing,
     /// since the sender goes by the ledger alone.
-    async fn send(&self, request: Request, deadline: Instant) -> Reply<Option<Decision>> {
+    async fn send(
+        &self,
+        request: Request,
+        grounds: Grounds,
+        deadline: Instant,
+    ) -> Reply<Option<Decision>> {
         let (intake, (tell, mut told)) = (self.intake.clone(), mpsc::unbounded_channel());
         let deciding =
-            tokio::spawn(async move { intake.ask_telling(request, deadline, tell).await });
+            tokio::spawn(
+                async move { intake.ask_telling(request, &grounds, deadline, tell).await },
+            );
         if told.recv().await.is_some() {
             return Ok(None);
         }
         let decision = deciding.await.expect("asking does not panic")?.decision;
-        Ok(Some(decision).filter(|it| *it != Decision::Done))
+        Ok(Some(decision)
+            .filter(|it| !matches!(it, Decision::Done | Decision::Other | Decision::Ended)))
     }
 }
 

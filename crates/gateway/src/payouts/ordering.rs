@@ -7,13 +7,14 @@ use serde_json::json;
 use tokio::time::Instant;
 use trellis_books::records::{Answer, Key, PayoutOrder};
 use trellis_books::rows::Payout;
-use trellis_books::{Decision, Id, Money, PayoutPlacement, Request, Text};
+use trellis_books::{Credential, Decision, Grounds, Id, Money, PayoutPlacement, Request, Text};
 use trellis_ledger::Hash;
 
 use super::Payouts;
 use super::file::{File, Manifest};
 use super::request::Format;
 use crate::error::{ApiError, ErrorCode, Reply};
+use crate::intake::grounds;
 use crate::model::{self, id_or_phone, to_text};
 use crate::orders::{PATIENCE, unrecorded};
 
@@ -21,7 +22,7 @@ impl Payouts {
     /// The same request again gives the payout as it stands, and puts back its rows if a restore has lost them.
     pub async fn order(
         self: &Arc<Self>,
-        token: &str,
+        token: &Credential,
         key: &str,
         format: Format,
         body: Bytes,
@@ -33,10 +34,10 @@ impl Payouts {
             id: Id::of(self.books.keys().tag("payout's key", key.as_bytes())),
             text,
             request: self.books.keys().tag("payout", &file.digest),
-            token: to_text("a token's name", token)?,
+            token: token.name.clone(),
         };
         match self.answer(&key).await? {
-            None => self.place(&key, file).await?,
+            None => self.place(&key, &grounds(token), file).await?,
             Some(payout) => self.put_back(&payout.order, file).await?,
         }
         let payout = self.answer(&key).await?;
@@ -62,11 +63,11 @@ impl Payouts {
     }
 
     /// Returns once the books have the payout, or its refusal.
-    async fn place(&self, key: &Key, mut file: File) -> Reply<()> {
+    async fn place(&self, key: &Key, grounds: &Grounds, mut file: File) -> Reply<()> {
         self.check_firms(&file)?;
         // The writer cannot check a million phone numbers again, so they must be read from books that are not behind.
         self.intake
-            .ask(Request::Ping, Instant::now() + PATIENCE)
+            .await_the_present(grounds, Instant::now() + PATIENCE)
             .await?;
         let (_, payer) = self
             .books
@@ -102,12 +103,12 @@ impl Payouts {
                 self.books.keep_details(&payer, error.message).await?,
             ));
         }
-        if self.is_cleared(&placement).await? {
+        if self.is_cleared(&placement, grounds).await? {
             let sealed = file.seal(self.books.keys(), key);
             (placement.order.details, placement.is_trial) = (sealed.hash, false);
             self.audit(&placement.order).await?;
             sealed.keep(&self.books, &payer).await?;
-            self.is_cleared(&placement).await?;
+            self.is_cleared(&placement, grounds).await?;
         }
         Ok(())
     }
@@ -132,11 +133,11 @@ impl Payouts {
     }
 
     /// If it is not, the books have an answer under its key.
-    async fn is_cleared(&self, placement: &PayoutPlacement) -> Reply<bool> {
+    async fn is_cleared(&self, placement: &PayoutPlacement, grounds: &Grounds) -> Reply<bool> {
         let request = Request::Payout(placement.clone().into());
         match self
             .intake
-            .ask(request, Instant::now() + PATIENCE)
+            .ask(request, grounds, Instant::now() + PATIENCE)
             .await?
             .decision
         {

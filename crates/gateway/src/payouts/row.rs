@@ -1,5 +1,6 @@
 //! Sending one row, as a back end would send it by itself.
 
+use trellis_books::Credential;
 use trellis_books::records::{PauseCause, RowKey};
 
 use super::Payouts;
@@ -10,8 +11,8 @@ use crate::orders::PATIENCE;
 
 /// What all rows of a payout have in common.
 pub struct Sender {
-    /// The name of the one that ordered it.
-    pub token: String,
+    /// The one that ordered it.
+    pub token: Credential,
     /// With the payer's id for `from`.
     pub terms: PayoutTerms,
 }

@@ -17,6 +17,7 @@ use super::file::Manifest;
 use super::lane::{Job, Lane};
 use super::row::Sender;
 use super::window::Window;
+use crate::config::Scope;
 use crate::error::{ErrorCode, Reply};
 use crate::model::{PayoutDelay, PayoutTerms};
 
@@ -87,7 +88,7 @@ impl Payouts {
             return Ok(());
         };
         let sender = Sender {
-            token: payout.order.key.token.to_string(),
+            token: Scope::Pay.held_by(&payout.order.key.token),
             terms: PayoutTerms {
                 from: payout.order.payer.to_string(),
                 ..manifest.terms.clone()

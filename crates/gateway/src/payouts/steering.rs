@@ -3,11 +3,12 @@
 use tokio::time::Instant;
 use trellis_books::records::{PayoutAction, Steering};
 use trellis_books::rows::Payout;
-use trellis_books::{Decision, Id, Request, Text};
+use trellis_books::{Credential, Decision, Id, Request};
 
 use super::{Payouts, read_id};
 use crate::error::{ErrorCode, Reply};
-use crate::model::{self, to_text};
+use crate::intake::grounds;
+use crate::model::{self};
 use crate::orders::{PATIENCE, unrecorded};
 
 impl Payouts {
@@ -15,11 +16,11 @@ impl Payouts {
     pub async fn steer(
         &self,
         id: &str,
-        token: &str,
+        token: &Credential,
         action: PayoutAction,
         version: Option<u32>,
     ) -> Reply<model::Payout> {
-        let (id, token) = (read_id(id)?, to_text("a token's name", token)?);
+        let id = read_id(id)?;
         let present = self
             .books
             .find_in_the_present(|| self.find(id))
@@ -67,16 +68,17 @@ impl Payouts {
         &self,
         payout: Id,
         action: PayoutAction,
-        by: Option<Text>,
+        token: Option<&Credential>,
         version: Option<u32>,
     ) -> Reply<Decision> {
+        let by = token.map(|it| it.name.clone());
         let request = Request::Steer {
             steering: Steering { payout, action, by },
             version,
         };
         Ok(self
             .intake
-            .ask(request, Instant::now() + PATIENCE)
+            .ask(request, &grounds(token), Instant::now() + PATIENCE)
             .await?
             .decision)
     }

@@ -12,14 +12,14 @@ use parking_lot::RwLock;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use trellis_books::records::{Carried, Policy, Rules, Setting};
-use trellis_books::{Change, Decision, Request};
+use trellis_books::{Authority, Change, Credential, Decision, Request, Text};
 
 use self::file::{File, Standing, hash_of_token};
 use crate::books::Books;
 use crate::config::{Config, Token};
 use crate::database::Needed;
 use crate::error::{ApiError, ErrorCode, SetupError};
-use crate::intake::Intake;
+use crate::intake::{Intake, grounds};
 
 /// How long a request waits for a start to record its file.
 const START_TIME: Duration = Duration::from_secs(3);
@@ -132,6 +132,15 @@ impl InForce {
         Some(token)
     }
 
+    /// What the writer needs to check a token again.
+    pub fn credential(&self, token: &Token) -> Option<Credential> {
+        Some(Credential {
+            name: Text::new(&*token.name).ok()?,
+            secret: Some(hash_of_token(self.0.books.keys(), token.sha256)),
+            scopes: token.scopes.iter().map(|it| it.text()).collect(),
+        })
+    }
+
     pub fn lists_partner(&self, firm: &str) -> bool {
         let known = self.0.known.read();
         known
@@ -220,8 +229,10 @@ impl InForce {
         let revision = numbered.unwrap_or(config.revision).max(last);
         let policy = file.policy(revision, recorded.as_ref(), assets)?;
         let change = Change::Setting(Setting::Policy(policy.into()));
+        let own = grounds(Authority::Gateway);
         let asked = intake.ask(
             Request::Change { change, since },
+            &own,
             Instant::now() + RECORDING_TIME,
         );
         match asked.await.map(|it| it.decision) {

@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, SetOnce, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use trellis_books::records::{Answer, Cancellation, Status};
 use trellis_books::rows::Answered;
-use trellis_books::{Id, Placement, Request, Text};
+use trellis_books::{Authority, Id, Placement, Request, Text};
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::Transfer;
 
@@ -19,6 +19,7 @@ use super::standing::Conduct;
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::http::REPLY_TIME;
+use crate::intake::grounds;
 use crate::ivms101::Person;
 use crate::model::Particulars;
 use crate::orders::Ordering;
@@ -247,9 +248,12 @@ impl Remittances {
     }
 
     async fn cancel(&self, cancellation: Cancellation) -> Reply<()> {
-        let asked = self
-            .intake
-            .ask(Request::Cancel(cancellation), Instant::now() + REPLY_TIME);
+        let own = grounds(Authority::Gateway);
+        let asked = self.intake.ask(
+            Request::Cancel(cancellation),
+            &own,
+            Instant::now() + REPLY_TIME,
+        );
         asked.await.map(drop)
     }
 

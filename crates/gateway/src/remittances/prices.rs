@@ -12,14 +12,14 @@ use futures_util::future::join_all;
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep, sleep_until};
 use trellis_books::records::Setting;
-use trellis_books::{Change, Decision, Request};
+use trellis_books::{Change, Credential, Decision, Request};
 use trellis_client::wallet::parse_amount;
 use trellis_ledger::AssetId;
 
 use crate::books::{Books, Tariff};
 use crate::error::{ErrorCode, Reply};
 use crate::http::REPLY_TIME;
-use crate::intake::Intake;
+use crate::intake::{Intake, grounds};
 use crate::model::Rate;
 use crate::money::{Assets, RATE_DECIMALS};
 use crate::partner_api::PRICE_GRACE;
@@ -74,6 +74,7 @@ impl KnownPrices {
 pub async fn set_rate(
     books: &Books,
     intake: &Intake,
+    token: &Credential,
     [buys, sells]: [&str; 2],
     rate: &str,
     fee: Option<&str>,
@@ -101,6 +102,7 @@ pub async fn set_rate(
     match intake
         .ask(
             Request::Change { change, since },
+            &grounds(token),
             Instant::now() + REPLY_TIME,
         )
         .await?

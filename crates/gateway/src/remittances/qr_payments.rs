@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::json;
+use trellis_books::Credential;
 use trellis_books::records::Destination;
 
 use super::Remittances;
@@ -27,7 +28,7 @@ impl Remittances {
     /// whether it is paid.
     pub async fn pay_request(
         self: &Arc<Self>,
-        token: &str,
+        token: &Credential,
         key: &str,
         request: QrPayment,
         wait: Duration,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::json;
+use trellis_books::Credential;
 use trellis_books::records::Destination;
 
 use super::Remittances;
@@ -22,7 +23,7 @@ use crate::partners::{DeskQuote, Wanted};
 impl Remittances {
     pub async fn remit(
         self: &Arc<Self>,
-        token: &str,
+        token: &Credential,
         key: &str,
         request: RemittanceRequest,
         wait: Duration,
@@ -39,7 +40,7 @@ impl Remittances {
     /// the id of a payment within the firm.
     pub async fn refund(
         self: &Arc<Self>,
-        token: &str,
+        token: &Credential,
         key: &str,
         reference: &str,
         request: &RefundRequest,
@@ -138,10 +139,17 @@ impl Remittances {
         })
     }
 
-    pub async fn set_rate(&self, buys: &str, sells: &str, request: &RateRequest) -> Reply<Rate> {
+    pub async fn set_rate(
+        &self,
+        token: &Credential,
+        buys: &str,
+        sells: &str,
+        request: &RateRequest,
+    ) -> Reply<Rate> {
         set_rate(
             &self.books,
             &self.intake,
+            token,
             [buys, sells],
             &request.rate,
             request.fee.as_deref(),

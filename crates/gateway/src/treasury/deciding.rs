@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use trellis_books::Decision;
 use trellis_books::records::{TreasuryKind, TreasuryOrder, TreasuryState};
+use trellis_books::{Credential, Decision};
 
 use super::Treasury;
 use crate::error::{ErrorCode, Reply};
@@ -14,15 +14,12 @@ impl Treasury {
     /// Completing a funding pays it, and rejecting a redemption refunds it. The same decision again changes nothing.
     pub async fn decide(
         self: &Arc<Self>,
-        token: &str,
+        token: &Credential,
         id: &str,
         completes: bool,
         note: &str,
     ) -> Reply<model::TreasuryOrder> {
-        let (remark, by) = (
-            Some(short_text("note", note)?),
-            to_text("a token's name", token)?,
-        );
+        let remark = Some(short_text("note", note)?);
         let mut order = self.find(id).await?;
         let (None, Some(link)) = (&order.key, order.link) else {
             return Err(
@@ -55,7 +52,7 @@ impl Treasury {
         if order.state == TreasuryState::AwaitingIssuer {
             let state = match &to {
                 Some(to) => TreasuryState::Paying {
-                    by: by.clone(),
+                    by: token.name.clone(),
                     to: to_text("the payee", to)?,
                 },
                 None => outcome.clone(),
@@ -64,7 +61,7 @@ impl Treasury {
                 remark: remark.clone(),
                 ..order.then(state)
             };
-            order = self.orders.record_step(decided, Some(by)).await?;
+            order = self.orders.record_step(decided, Some(token)).await?;
         }
         let is_as_asked = match order.state {
             // Its payment has been refused already.

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use trellis_books::records::{Answer, Reason, Status, TreasuryKind, TreasuryOrder, TreasuryState};
-use trellis_books::{Id, Text};
+use trellis_books::{Credential, Id, Text};
 
 use super::Treasury;
+use crate::config::Scope;
 use crate::error::Reply;
 use crate::model::{Details, Payment, PaymentKind, QrPayment, RefundRequest, RemittanceRequest};
 use crate::orders::PATIENCE;
@@ -18,19 +19,13 @@ impl Treasury {
         by: &Text,
         to: &Text,
     ) -> Reply<Option<TreasuryOrder>> {
-        let key = self.key_of(order).await?;
-        if let Err(error) = self.send(order, by.as_str(), &key, to.to_string()).await
+        let (key, by) = (self.key_of(order).await?, &Scope::Treasury.held_by(by));
+        if let Err(error) = self.send(order, by, &key, to.to_string()).await
             && !error.code.leaves_open()
             && !error.unpaid
         {
             // As when its token was revoked. The key must be used up before the order can do without it.
-            let it = (self.orders).begin(
-                by.as_str(),
-                &key,
-                PaymentKind::Payment,
-                &(),
-                Duration::ZERO,
-            )?;
+            let it = (self.orders).begin(by, &key, PaymentKind::Payment, &(), Duration::ZERO)?;
             let reason = error.code.reason().unwrap_or(Reason::Declined);
             self.orders.refuse(&it, reason.into()).await?;
         }
@@ -74,7 +69,13 @@ impl Treasury {
     }
 
     /// `to` is the issuer's reserve, the firm's payment request, or the remittance to return.
-    async fn send(&self, order: &TreasuryOrder, by: &str, key: &str, to: String) -> Reply<Payment> {
+    async fn send(
+        &self,
+        order: &TreasuryOrder,
+        by: &Credential,
+        key: &str,
+        to: String,
+    ) -> Reply<Payment> {
         let shown = self.books.show_treasury_order(order);
         let (from, amount, asset) = (shown.customer, shown.amount, shown.asset);
         let details = Details::from([("bank_reference".into(), shown.bank_reference)]);

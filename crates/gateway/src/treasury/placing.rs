@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_books::records::{Key, Reason, TreasuryKind, TreasuryOrder, TreasuryState};
-use trellis_books::{Decision, Id};
+use trellis_books::{Credential, Decision, Id};
 
 use super::Treasury;
 use crate::clock::now_ms;
@@ -17,7 +17,7 @@ impl Treasury {
     /// It is recorded before anything can refuse it, so a refusal is its status, and is the same for every copy of the request.
     pub async fn place(
         self: &Arc<Self>,
-        token: &str,
+        token: &Credential,
         key: &str,
         request: &NewTreasuryOrder,
     ) -> Reply<model::TreasuryOrder> {
@@ -48,15 +48,15 @@ impl Treasury {
             remark: None,
             problem: None,
         };
-        let recorded = self.orders.record_step(order, Some(key.token)).await?;
+        let recorded = self.orders.record_step(order, Some(token)).await?;
         if recorded.key.is_none_or(|it| it.request != key.request) {
             return Err(unrecorded(Decision::KeyReused));
         }
         self.answer(id).await
     }
 
-    pub async fn cancel(&self, token: &str, id: &str) -> Reply<model::TreasuryOrder> {
-        let (mut order, by) = (self.find(id).await?, to_text("a token's name", token)?);
+    pub async fn cancel(&self, token: &Credential, id: &str) -> Reply<model::TreasuryOrder> {
+        let mut order = self.find(id).await?;
         if order.key.is_none() {
             return Err(ErrorCode::BadRequest
                 .because("only the firm that placed an order can cancel it; reject it"));
@@ -65,7 +65,7 @@ impl Treasury {
         | (TreasuryState::AwaitingIssuer, TreasuryKind::Funding) = (&order.state, order.kind)
         {
             let cancelled = order.then(TreasuryState::Cancelled);
-            order = self.orders.record_step(cancelled, Some(by.clone())).await?;
+            order = self.orders.record_step(cancelled, Some(token)).await?;
         }
         match order.state {
             TreasuryState::Paying { .. }

@@ -2,10 +2,11 @@
 
 use tokio::time::Instant;
 use trellis_books::records::{Setting, Threshold};
-use trellis_books::{Change, Decision, Request};
+use trellis_books::{Change, Credential, Decision, Request};
 
 use super::Treasury;
 use crate::error::{ErrorCode, Reply};
+use crate::intake::grounds;
 use crate::model::{self, check_id, to_text};
 use crate::orders::{PATIENCE, unrecorded};
 
@@ -15,6 +16,7 @@ const MOST_THRESHOLDS: usize = 256;
 impl Treasury {
     pub async fn set_threshold(
         &self,
+        token: &Credential,
         customer: &str,
         asset: &str,
         below: &str,
@@ -50,7 +52,12 @@ impl Treasury {
         }
         all.sort_by_key(|it| (it.customer.clone(), it.below.asset));
         let change = Change::Setting(Setting::Thresholds(all));
-        let asked = (self.intake).ask(Request::Change { change, since }, Instant::now() + PATIENCE);
+        let grounds = grounds(token);
+        let asked = (self.intake).ask(
+            Request::Change { change, since },
+            &grounds,
+            Instant::now() + PATIENCE,
+        );
         match asked.await?.decision {
             Decision::Done => Ok(self.books.show_threshold(&new, balance)),
             decision => Err(unrecorded(decision)),

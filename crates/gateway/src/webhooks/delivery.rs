@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use trellis_books::records::Setting;
-use trellis_books::{Change, Request};
+use trellis_books::{Authority, Change, Request};
 
 use super::Webhooks;
 use super::leases::LEASE_TIME;
@@ -15,7 +15,7 @@ use crate::books::Books;
 use crate::clock::{millis, now_ms};
 use crate::database::DatabaseError;
 use crate::http::REPLY_TIME;
-use crate::intake::Intake;
+use crate::intake::{Intake, grounds};
 use crate::metrics::Metrics;
 
 /// While no ledger closes, it looks this often for events that have fallen due.
@@ -61,7 +61,13 @@ pub async fn record_deliveries(books: Arc<Books>, intake: Intake) -> Infallible 
                 change: Change::Setting(Setting::Delivered(mark)),
                 since: books.postings().borrow().last.sequence,
             };
-            let _ = intake.ask(request, Instant::now() + REPLY_TIME).await;
+            let _ = intake
+                .ask(
+                    request,
+                    &grounds(Authority::Gateway),
+                    Instant::now() + REPLY_TIME,
+                )
+                .await;
         }
     }
 }

@@ -62,7 +62,7 @@ async fn an_output_of_the_genesis_is_credited_though_the_first_node_lies_about_i
     let base = Vec::from_iter(Chunk::split(1, [ann].into_iter()).map(Request::Base));
     net.accept(&[model
         .writer
-        .decide(&mut model.books, &base)
+        .decide(&mut model.books, &asked(&base))
         .unwrap()
         .flight
         .unwrap()
