@@ -56,8 +56,8 @@ fn a_remittance_holds_its_money_until_it_settles() {
         [Event::Payment(id("k"))]
     );
     assert_eq!(
-        it.would(EAST, acceptance(&transfer, NORTH, "ann")),
-        Decision::Done
+        ["bob", "ann"].map(|payee| it.would(EAST, acceptance(&transfer, NORTH, payee))),
+        [Decision::Done, Decision::Other]
     );
 }
 
