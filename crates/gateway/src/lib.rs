@@ -68,7 +68,7 @@ mod orders;
 mod partner_api;
 mod partners;
 mod payouts;
-mod phone_prefix;
+pub mod phone_prefix;
 mod policy;
 mod rebuild;
 mod receipts;

@@ -174,7 +174,7 @@ impl Assets {
         .ok()
     }
 
-    fn decimals(&self, asset: AssetId) -> u8 {
+    pub fn decimals(&self, asset: AssetId) -> u8 {
         self.0
             .read()
             .get(usize::from(asset))

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 /// In one firm's claim, which then fits in a reply.
 pub const MOST_PREFIXES: usize = 1_000;
+/// The codes of the countries in which a number itself can begin with a zero: Italy, Côte d'Ivoire, Burkina Faso, Niger, Benin,
+/// Gabon, Congo, San Marino and Tajikistan.
+const ZERO_IS_DIALLED: [&str; 9] = ["39", "225", "226", "227", "229", "241", "242", "378", "992"];
 
 /// `+`, a whole country code of E.164, and perhaps more digits.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +47,14 @@ impl PhonePrefix {
     pub fn country(&self) -> &str {
         &self.0[..=country_digits(&self.0[1..])]
     }
+}
+
+/// `phone` without a zero after its country code, if it has one there that is dialled only within that country (a trunk prefix).
+pub fn without_trunk_zero(phone: &str) -> Option<String> {
+    let digits = phone.strip_prefix('+')?;
+    let (country, rest) = digits.split_at_checked(country_digits(digits))?;
+    let rest = rest.strip_prefix('0')?;
+    (!ZERO_IS_DIALLED.contains(&country)).then(|| format!("+{country}{rest}"))
 }
 
 /// How many of them are the country code. No code begins another, so the first two tell.

@@ -29,11 +29,20 @@ pub struct Sheet {
     /// The place of the column that had to be there.
     pub key: usize,
     reader: Reader,
+    separator: char,
+    /// The line and the width of the first row of data.
+    first: Option<(usize, usize)>,
 }
 
 pub struct Row {
     pub line: usize,
     pub cells: Vec<String>,
+    /// Why its writer may have meant other cells.
+    pub doubt: Option<String>,
+    /// As the file has it.
+    written: String,
+    /// How many cells it was written with, the empty ones too.
+    width: usize,
 }
 
 impl Sheet {
@@ -52,19 +61,53 @@ impl Sheet {
         let text = text.replace("\r\n", "\n").replace('\r', "\n") + "\n" + END;
         let first_line = trimmed(&text).lines().next().unwrap_or_default();
         let separator = first_line.chars().find(|it| SEPARATORS.contains(it));
+        let separator = separator.unwrap_or(',');
         let mut reader = csv::ReaderBuilder::new()
             .has_headers(false)
             .flexible(true)
-            .delimiter(separator.unwrap_or(',') as u8)
+            .delimiter(separator as u8)
             .from_reader(Cursor::new(text).take(MAX_ROW_BYTES));
-        let mut head = next_row(&mut reader)?.ok_or(SheetError::Empty)?;
+        let mut head = next_row(&mut reader, separator)?.ok_or(SheetError::Empty)?;
         head.cells = head.cells.iter().map(|cell| column_name(cell)).collect();
         // Or else every row, however short, would be filled up to their number.
         while head.cells.pop_if(|name| name.is_empty()).is_some() {}
         let key = head.column(key)?.ok_or_else(|| {
             head.error(format!("no column is called {key}; the first line must name the columns, with no title above"))
         })?;
-        Ok(Sheet { head, key, reader })
+        Ok(Sheet {
+            head,
+            key,
+            reader,
+            separator,
+            first: None,
+        })
+    }
+
+    /// Otherwise it may come from a country in which a point stands between thousands.
+    pub fn has_commas(&self) -> bool {
+        self.separator == ','
+    }
+
+    /// Like `next`, but a row with a `doubt` is no error.
+    pub fn next_as_written(&mut self) -> Option<Result<Row, SheetError>> {
+        let row = next_row(&mut self.reader, self.separator).transpose()?;
+        Some(row.and_then(|it| it.fitted_to(&self.head)).map(|mut row| {
+            row.doubt = row.doubt.take().or(self.doubt_width(&row));
+            row
+        }))
+    }
+
+    /// A separator within a text moves the later cells along, and an empty last cell hides that. Some programs end every row
+    /// with a separator, but then all rows are alike.
+    fn doubt_width(&mut self, row: &Row) -> Option<String> {
+        let (line, width) = *self.first.get_or_insert((row.line, row.width));
+        (row.width != width && row.width.max(width) > self.head.width).then(|| {
+            format!(
+                "it has {} cells and line {line} has {width}, for {} columns; put quotes around a text that holds the separator",
+                row.width,
+                self.head.cells.len()
+            )
+        })
     }
 
     pub fn column(&self, name: &str) -> Result<Option<usize>, SheetError> {
@@ -95,8 +138,10 @@ impl Iterator for Sheet {
     type Item = Result<Row, SheetError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let row = next_row(&mut self.reader).transpose()?;
-        Some(row.and_then(|it| it.fitted_to(&self.head)))
+        Some(self.next_as_written()?.and_then(|row| match &row.doubt {
+            Some(doubt) => Err(row.error(doubt)),
+            None => Ok(row),
+        }))
     }
 }
 
@@ -104,6 +149,23 @@ impl Row {
     /// A column that the sheet lacks reads as empty.
     pub fn cells_at<const N: usize>(&self, places: [Option<usize>; N]) -> [&str; N] {
         places.map(|place| place.map_or("", |place| &self.cells[place]))
+    }
+
+    /// The cell after the one at `place`, if a comma and no quote is between them. The two may have been meant as one.
+    pub fn after_comma(&self, place: usize) -> Option<&str> {
+        let next = self.cells.get(place + 1).filter(|it| !it.is_empty())?;
+        let mut rests = self.written.match_indices(',').filter_map(|(at, _)| {
+            let (before, after) = (&self.written[..at], &self.written[at + 1..]);
+            before.ends_with(&self.cells[place]).then_some(after)
+        });
+        rests
+            .any(|it| trimmed(it).starts_with(next))
+            .then_some(next)
+    }
+
+    /// Whether it was written with more cells than there are columns.
+    pub fn has_spare_cells(&self) -> bool {
+        self.width > self.cells.len()
     }
 
     fn error(&self, why: impl Into<String>) -> SheetError {
@@ -141,7 +203,7 @@ impl Row {
     }
 }
 
-fn next_row(reader: &mut Reader) -> Result<Option<Row>, SheetError> {
+fn next_row(reader: &mut Reader, separator: char) -> Result<Option<Row>, SheetError> {
     loop {
         let mut bytes = csv::ByteRecord::with_capacity(128, 8);
         let start = reader.position().clone();
@@ -171,12 +233,28 @@ fn next_row(reader: &mut Reader) -> Result<Option<Row>, SheetError> {
             }
             false if record.iter().all(|cell| trimmed(cell).is_empty()) => continue,
             false => {
-                let cells = record.iter().map(|cell| trimmed(cell).to_owned()).collect();
-                return Ok(Some(Row { line, cells }));
+                let written = &text[start.byte() as usize..reader.position().byte() as usize];
+                let has_ditto = record.iter().any(|it| follows_ditto_mark(it, separator));
+                return Ok(Some(Row {
+                    line,
+                    cells: record.iter().map(|cell| trimmed(cell).to_owned()).collect(),
+                    doubt: has_ditto.then(|| "a quote stands alone in a cell, and makes the next line a part of it; write the text in place of a ditto mark".into()),
+                    written: String::from_utf8_lossy(written).into(),
+                    width: record.len(),
+                }));
             }
         };
         return Err(SheetError::Line(line, why.into()));
     }
+}
+
+/// Whether the quote that opened `cell` could be a whole cell, so that what it seems to quote is other rows.
+fn follows_ditto_mark(cell: &str, separator: char) -> bool {
+    let Some((first_line, _)) = cell.split_once('\n') else {
+        return false;
+    };
+    let after_quote = first_line.split(separator).next().unwrap_or_default();
+    trimmed(after_quote).is_empty() && cell.contains(separator)
 }
 
 fn column_name(cell: &str) -> String {

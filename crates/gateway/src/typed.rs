@@ -54,6 +54,21 @@ pub fn phone_number(text: &str) -> Option<String> {
     (is_phone(&phone) && !text.contains("(0)")).then_some(phone)
 }
 
+/// How many digits follow a mark between thousands.
+pub const THOUSANDS_DIGITS: u8 = 3;
+
+/// What to tell the writer of an amount such as `1.200`, which is twelve hundred in much of the world.
+pub fn doubt_point(amount: &str) -> Option<String> {
+    let (before, after) = amount.split_once('.')?;
+    let group = usize::from(THOUSANDS_DIGITS);
+    let is_grouped = (1..=group).contains(&before.len()) && after.len() == group;
+    let are_digits = (before.bytes().chain(after.bytes())).all(|it| it.is_ascii_digit());
+    (is_grouped && are_digits && !before.starts_with('0')).then(|| {
+        let fraction = after.strip_suffix('0').map_or(format!("{after}0"), String::from);
+        format!("the point in {amount} may mark thousands or decimals; write {before}{after} or {before}.{fraction}")
+    })
+}
+
 /// What a search may mean, the likeliest first. A plus sign that is not escaped in a URL arrives as a space.
 pub fn readings(search: &str) -> Vec<String> {
     let with_plus = phone_number(&format!("+{search}"));

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use trellis_gateway::config::Config;
+use trellis_gateway::phone_prefix::without_trunk_zero;
 use trellis_gateway::sheet::{Row, Sheet};
 use trellis_gateway::typed::phone_number;
 use trellis_gateway::{CustomerDetails, Operator, check_id};
@@ -73,7 +74,7 @@ pub fn read_ids(file: &Path) -> Result<Vec<String>> {
         let sheet = Sheet::open(&std::fs::read(file)?, "id")?;
         let (place, mut ids) = (sheet.key, BTreeSet::new());
         for row in sheet {
-            let Row { line, cells } = row?;
+            let Row { line, cells, .. } = row?;
             check_id(&cells[place]).with_context(|| format!("line {line}"))?;
             ids.insert(cells[place].clone());
         }
@@ -131,6 +132,11 @@ impl Listed {
             },
         };
         details.check()?;
+        if let Some(number) = phone_number(phone).and_then(|it| without_trunk_zero(&it)) {
+            bail!(
+                "{phone} has a zero after its country code, which is dialled only within that country; write {number}"
+            );
+        }
         let id = id.into();
         Ok(Listed { line, id, details })
     }

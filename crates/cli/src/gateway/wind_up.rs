@@ -61,7 +61,7 @@ fn read_claimants(file: &Path) -> Result<(Vec<usize>, Vec<Claimant>)> {
     let column = sheet.column("address")?;
     let column = column.context("no column is called address")?;
     let (key, mut first_lines) = (sheet.key, HashMap::new());
-    let mut read = |Row { line, cells }| {
+    let mut read = |Row { line, cells, .. }| {
         let (id, address) = (cells[key].clone(), cells[column].clone());
         if let Some(first) = first_lines.insert(id.clone(), line) {
             bail!("line {line}: {id} is on line {first} too");

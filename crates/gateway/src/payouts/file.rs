@@ -13,7 +13,7 @@ use trellis_books::records::{Key, details_hash};
 use trellis_ledger::{Hash, encode};
 
 use crate::books::Books;
-use crate::error::Reply;
+use crate::error::{ApiError, Reply};
 use crate::keys::Keys;
 use crate::model::{PayoutItem, PayoutTerms};
 
@@ -38,6 +38,8 @@ pub struct File {
     pub total: u64,
     /// The same for a CSV file and for JSON that say the same.
     pub digest: [u8; 32],
+    /// Names the lines that may have been meant otherwise. Such a file orders nothing, but a key that it has used keeps its answer.
+    pub doubt: Option<ApiError>,
 }
 
 /// Details that are yet to be written, each with its salt.

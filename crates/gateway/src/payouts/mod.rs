@@ -5,7 +5,7 @@
 //!
 //! | module | does |
 //! | --- | --- |
-//! | `request`, `items` | Read a request in CSV or JSON, and check the form of each row |
+//! | `request`, `items`, `doubts` | Read a request in CSV or JSON, and check the form of each row |
 //! | `customers` | Ties each row within the firm to a customer's id |
 //! | `file` | Keeps the rows, which are personal details |
 //! | `ordering`, `steering` | Order a payout, and approve, pause, resume, cancel or retry it |
@@ -14,6 +14,7 @@
 //! | `results` | Lists the rows with what became of them |
 
 mod customers;
+mod doubts;
 mod file;
 mod items;
 mod lane;

@@ -69,6 +69,9 @@ impl Payouts {
         self.intake
             .await_the_present(grounds, Instant::now() + PATIENCE)
             .await?;
+        if let Some(doubt) = file.doubt.take() {
+            return self.answer(key).await?.map(drop).ok_or(doubt);
+        }
         let (_, payer) = self
             .books
             .customer_row(id_or_phone(&file.terms.from)?)

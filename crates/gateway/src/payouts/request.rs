@@ -9,12 +9,13 @@ use trellis_books::records::MAX_PAYOUT_ROWS;
 use trellis_books::rows::PART_ROWS;
 
 use super::Payouts;
+use super::doubts;
 use super::file::File;
 use crate::config::without_byte_order_mark;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::http::MAX_BODY_BYTES;
 use crate::model::{PayoutItem, PayoutTerms};
-use crate::sheet::{Sheet, SheetError};
+use crate::sheet::{Row, Sheet, SheetError};
 
 const COLUMNS: [&str; 8] = [
     "to",
@@ -43,6 +44,8 @@ struct Reading<'a> {
     part: Vec<PayoutItem>,
     /// Each with its line or row.
     faults: Vec<(usize, ApiError)>,
+    /// Lines that can be read, but may have been meant otherwise.
+    doubts: Vec<(usize, ApiError)>,
 }
 
 impl Payouts {
@@ -57,11 +60,14 @@ impl Payouts {
 
     fn read_csv(&self, terms: PayoutTerms, body: &[u8]) -> Reply<File> {
         let mut reading = Reading::begin(self, terms)?;
-        let sheet = Sheet::open(body, "to").map_err(bad)?;
+        let mut sheet = Sheet::open(body, "to").map_err(bad)?;
         let places = sheet.columns(COLUMNS).map_err(bad)?;
-        for row in sheet {
+        while let Some(row) = sheet.next_as_written() {
             let goes_on = match row {
-                Ok(row) => reading.take(row.line, Ok(item_of(row.cells_at(places)))),
+                Ok(row) => {
+                    reading.note_doubt(&row, places, sheet.has_commas());
+                    reading.take(row.line, Ok(item_of(row.cells_at(places))))
+                }
                 Err(SheetError::Line(line, why)) => reading.take(line, Err(bad(why))),
                 Err(error) => return Err(bad(error)),
             };
@@ -115,7 +121,27 @@ impl<'a> Reading<'a> {
             file,
             part: Vec::new(),
             faults: Vec::new(),
+            doubts: Vec::new(),
         })
+    }
+
+    fn note_doubt(&mut self, row: &Row, places: [Option<usize>; 8], has_commas: bool) {
+        let [_, amount, _, payee_asset, min_received, ..] = places;
+        let (assets, [payee_asset]) = (self.payouts.books.assets(), row.cells_at([payee_asset]));
+        let of_amount = |place: Option<usize>, code| {
+            doubts::of_amount(
+                row,
+                place?,
+                assets.decimals(assets.id(code).ok()?),
+                has_commas,
+            )
+        };
+        let doubt = of_amount(amount, &self.file.terms.asset)
+            .or_else(|| of_amount(min_received, payee_asset))
+            .or_else(|| row.doubt.clone());
+        if self.doubts.len() < MOST_FAULTS {
+            self.doubts.extend(doubt.map(|it| (row.line, bad(it))));
+        }
     }
 
     /// Returns whether it is worth reading on.
@@ -157,21 +183,9 @@ impl<'a> Reading<'a> {
 
     /// `noun` is what the places of its faults count.
     fn end(mut self, noun: &str) -> Reply<File> {
-        if let [(first, error), others @ ..] = &self.faults[..] {
-            let others = Vec::from_iter(others.iter().map(|(place, _)| place.to_string()));
-            let more = if self.faults.len() == MOST_FAULTS {
-                ", and maybe more"
-            } else {
-                ""
-            };
-            return Err(bad(match others.is_empty() {
-                true => format!("{noun} {first}: {error}"),
-                false => format!(
-                    "{noun} {first}: {error:.240}. Also bad: {noun} {}{more}",
-                    others.join(", "),
-                    error = error.message
-                ),
-            }));
+        self.file.doubt = summary(noun, &self.doubts);
+        if let Some(error) = summary(noun, &self.faults) {
+            return Err(error);
         } else if self.file.rows == 0 {
             return Err(bad("a payout needs at least one row"));
         } else if !self.part.is_empty() {
@@ -187,6 +201,25 @@ impl<'a> Reading<'a> {
             .into();
         Ok(self.file)
     }
+}
+
+/// The first of `faults` in full, and the places of the others.
+fn summary(noun: &str, faults: &[(usize, ApiError)]) -> Option<ApiError> {
+    let ((first, error), others) = faults.split_first()?;
+    let others = Vec::from_iter(others.iter().map(|(place, _)| place.to_string()));
+    let more = if faults.len() == MOST_FAULTS {
+        ", and maybe more"
+    } else {
+        ""
+    };
+    Some(bad(match others.is_empty() {
+        true => format!("{noun} {first}: {error}"),
+        false => format!(
+            "{noun} {first}: {error:.240}. Also bad: {noun} {}{more}",
+            others.join(", "),
+            error = error.message
+        ),
+    }))
 }
 
 impl<'de> Visitor<'de> for &mut Reading<'_> {
