@@ -26,10 +26,10 @@ export function gate() {
 }
 
 /** Has the firm's screening service keep back its answer to the next question of that type. Resolves, once that is asked, to what allows it. */
-export function stallScreening({ receiver }, type) {
+export function stallScreening({ receiver }, type, customer) {
   const [asked, allowed, usual] = [gate(), gate(), receiver.screen];
   receiver.screen = (question) => {
-    if (question.type !== type) return usual(question);
+    if (question.type !== type || (customer && question.data.customer !== customer)) return usual(question);
     receiver.screen = usual;
     asked.open(() => allowed.open({ verdict: "allow" }));
     return allowed;

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { Firm } from "./firms.js";
-import { frontOf, gate, outcome, person, speakAs } from "./partner_firms.js";
+import { beneficiaryOf, frontOf, gate, outcome, person, speakAs, stallScreening } from "./partner_firms.js";
 import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork } from "./processes.js";
 import { randomHex } from "./rival.js";
 
@@ -100,4 +100,46 @@ test("a payout's row fails if its number changes hands before the payout is appr
   await shop.call("POST", `/v1/payouts/${id}/approve`, {}, { token: shop.tokensWithout.desk });
   await shop.receiver.expect("payout.completed", (it) => it.id === id);
   assert.deepEqual((await shop.call("GET", `/v1/payouts/${id}/rows`)).rows.map((it) => it.status), ["paid", "failed"]);
+});
+
+test("an offer that is repeated after its number has changed hands names the person who was paid", async (t) => {
+  const { id, phone } = await newPayee("Wanjiru");
+  t.mock.method(toEast, "handle", async (envelope, passOn) => {
+    if (!envelope.message.includes("private")) return passOn();
+    toEast.handle.mock.restore();
+    await passOn();
+    await east.receiver.expect("remittance.received", (it) => it.customer === id);
+    await east.addCustomer(id, { phone: null });
+    await east.addCustomer(`next-${id}`, { name: "Otieno", phone });
+    return passOn();
+  });
+  assert.equal(beneficiaryOf(await remit(phone)), "Wanjiru");
+});
+
+const tokenOf = (phone) => eventually("the payee is found", async () => (await shop.call("GET", `/v1/payees/${phone}`)).payees[0].payee_token);
+
+test("a token or a beneficiary does not pay an owner who came while the offer was being screened", async () => {
+  for (const expected of ["payee_changed", "declined"]) {
+    const { id, phone } = await newPayee("Wanjiru");
+    const more = expected === "declined" ? { beneficiary: person("Wanjiru") } : { payee_token: await tokenOf(phone) };
+    const [stalled, sending] = [stallScreening(east, "remittance.proposed"), remit(phone, more)];
+    const allow = await stalled;
+    await east.addCustomer(id, { name: "Otieno" });
+    allow();
+    assert.deepEqual([outcome(await sending), await east.balances(id)], [expected, {}]);
+  }
+});
+
+test("no money for a customer's former name arrives after its change of name was answered", async (t) => {
+  const [{ id, phone }, authorized] = [await newPayee("Wanjiru"), gate()];
+  const payee_token = await tokenOf(phone);
+  t.mock.method(toEast, "handle", (envelope, passOn) => passOn().finally(() => envelope.message.includes("private") && authorized.open()));
+  const [stalled, sending] = [stallScreening(south, "payment.proposed"), remit(phone, { payee_token, payee_asset: "KES" })];
+  const [allow] = await Promise.all([stalled, authorized]);
+  const onceRenamed = east.addCustomer(id, { name: "Otieno" }).then(() => east.balances(id));
+  await eventually("the new name is posted", async () => (await east.call("GET", `/v1/customers/${id}`)).name === "Otieno");
+  await newPayee("One ledger later");
+  allow();
+  if (outcome(await sending) === "confirmed") await east.receiver.expect("remittance.received", (it) => it.customer === id);
+  assert.deepEqual(await east.balances(id), await onceRenamed);
 });

@@ -146,6 +146,14 @@ impl<R: Row> Table<R> {
         })
     }
 
+    /// The committed rows that pass `test`, of all that are in memory, used lately or not. They come by rising keys.
+    pub fn find_in_memory(&self, test: impl Fn(&R) -> bool) -> impl Iterator<Item = &R> {
+        let unused = (self.unused.iter()).filter(|(key, _)| !self.loaded.contains_key(*key));
+        let rows = self.loaded.iter().chain(unused);
+        sorted(rows.filter_map(move |(key, row)| Some((key, row.as_ref().filter(|it| test(it))?))))
+            .map(|(_, row)| row)
+    }
+
     /// Those that are in memory and committed, by rising keys.
     pub fn rows(&self) -> impl Iterator<Item = &R> {
         sorted(self.loaded.iter()).filter_map(|(_, row)| row.as_ref())

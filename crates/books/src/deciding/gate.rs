@@ -5,7 +5,7 @@ use trellis_ledger::AssetId;
 use super::draft::{Decided, Draft, decline_if, stop_if, wait_unless};
 use super::request::Decision;
 use super::reserved::{Budget, Subject};
-use super::{refunds, shares};
+use super::{refunds, shares, treasury};
 use crate::records::{Claim, Credit, Deal, Leg, Order, Reason, Review, Route, SettingName, Source};
 use crate::rows::IntentState;
 use crate::values::{Money, Text};
@@ -38,15 +38,18 @@ pub fn pass(draft: &mut Draft, deal: Deal, clearance: Clearance) -> Result<Passe
     draft.await_changes(&Subject::Setting(SettingName::Policy))?;
     // Every check is made, so that a refusal comes before a wait, and all rows are asked for at once.
     let customers = deal.debits().chain(deal.credits());
-    let mut checks = Vec::from_iter(customers.map(|(id, _)| check_customer(draft, id)));
+    let mut checks = Vec::from_iter(
+        customers.map(|leg| shares::blame(&deal, leg, check_customer(draft, leg.0))),
+    );
     checks.extend(deal.credit.iter().map(|it| check_payee(draft, it)));
     checks.extend(deal.claims().map(|it| check_claim(draft, it)));
     let returned = refunds::returned_review(draft, &deal)?;
     (deal.order.iter()).try_for_each(|it| refunds::check_within_firm(draft, it))?;
     let on_hold = check_intent(draft, &deal)?;
+    treasury::check_payer(draft, &deal)?;
     checks.extend(
         deal.spends()
-            .map(|leg| check_customers_limit(draft, leg, deal.day())),
+            .map(|leg| shares::blame(&deal, leg, check_customers_limit(draft, leg, deal.day()))),
     );
     checks.extend(
         deal.spending_order()
@@ -57,12 +60,10 @@ pub fn pass(draft: &mut Draft, deal: Deal, clearance: Clearance) -> Result<Passe
         let unlocked = returned
             .as_ref()
             .filter(|it| (&it.customer, it.money) == leg);
-        checks.push(check_funds(
-            draft,
-            leg,
-            unlocked.map_or(on_hold, Review::locked),
-        ));
+        let funds = check_funds(draft, leg, unlocked.map_or(on_hold, Review::locked));
+        checks.push(shares::blame(&deal, leg, funds));
     }
+    checks.extend(deal.trade.iter().map(|it| shares::check_size(draft, it)));
     if deal.route != Route::WithinFirm {
         checks.push(shares::check(draft, &deal));
     }
@@ -106,7 +107,8 @@ pub fn check_approval(draft: &mut Draft, Money { asset, amount }: Money) -> Deci
 
 fn check_clearance(draft: &mut Draft, deal: &Deal, clearance: Clearance) -> Decided {
     // A trade cannot wait for a person, since its quote would expire.
-    let is_large = (deal.trade.iter()).any(|it| check_approval(draft, it.gives).is_err());
+    let mut traded = deal.trade.iter().flat_map(|it| [it.gives, it.gets]);
+    let is_large = traded.any(|it| check_approval(draft, it).is_err());
     decline_if(is_large, Reason::NoQuote)?;
     if clearance == Clearance::Reviewed || deal.order.as_ref().is_some_and(Order::spends_nothing) {
         return Ok(());

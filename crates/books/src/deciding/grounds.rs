@@ -13,7 +13,7 @@ use super::presence::Stamp;
 use super::request::{Decision, Request};
 use super::reserved::Subject;
 use crate::records::{Setting, SettingName};
-use crate::values::Text;
+use crate::values::{Id, Text};
 
 #[derive(Clone, Debug)]
 pub struct Asked {
@@ -62,6 +62,11 @@ pub enum Premise {
         customer: Option<Text>,
     },
     NoCustomer(Text),
+    /// The version of a treasury order, or that there is none with that id.
+    TreasuryOrder {
+        id: Id,
+        version: Option<u32>,
+    },
     /// The desk's price. One that was never set has 0 for both.
     Rate {
         buys: AssetId,
@@ -148,6 +153,10 @@ impl Premise {
             }
             Premise::Holder { phone, customer } => {
                 return check_phone(draft, phone, customer.as_ref());
+            }
+            Premise::TreasuryOrder { id, version } => {
+                draft.await_changes(&Subject::Intent(*id))?;
+                (draft.books.tables.treasury_orders.get(id)).map(|it| it.version) == *version
             }
             Premise::NoCustomer(id) => {
                 draft.await_changes(&Subject::Customer(id.clone()))?;

@@ -10,8 +10,10 @@ use super::Books;
 use super::entries::{Described, EntryRow, parse_cursor};
 use super::paging::{Conditions, bad_cursor};
 use super::references::reference_text;
+use super::remittances::owner_of_credit;
 use crate::database::Param;
 use crate::error::{ErrorCode, Reply};
+use crate::keys::Keys;
 use crate::model::{
     Day, Entry, EntryKind, IncomingPayment, IntentKind, check_id, check_text, incoming_id, read_id,
 };
@@ -56,6 +58,8 @@ struct Refundable {
     payment: Incoming,
     money: Money,
     left: u64,
+    /// It is a part of a treasury order, and so cannot be refunded by hand.
+    is_owned: bool,
     request: Option<Id>,
     hold: Option<Id>,
     reference: Vec<u8>,
@@ -131,9 +135,15 @@ impl Books {
 
     /// Adds each entry's reference as text, and how much of it has been refunded and can be.
     pub async fn with_refunds(&self, entries: Vec<Entry>) -> Reply<Vec<IncomingPayment>> {
-        let ids = Vec::from_iter(entries.iter().map(id_of));
+        let (ids, keys) = (
+            Vec::from_iter(entries.iter().map(id_of)),
+            self.keys().clone(),
+        );
         let found = self.look(move |rows| {
-            Vec::from_iter(ids.iter().map(|id| refundable(&mut rows.tables, (*id)?)))
+            Vec::from_iter(
+                ids.iter()
+                    .map(|id| refundable(&keys, &mut rows.tables, (*id)?)),
+            )
         });
         let pairs = entries.into_iter().zip(found.await?);
         pairs
@@ -156,7 +166,10 @@ impl Books {
             payment_request: found.and_then(|it| Some(IntentKind::Request.id(it.request?))),
             hold: found.and_then(|it| Some(IntentKind::Hold.id(it.hold?))),
             refunded: assets.format(asset, found.map_or(0, |it| it.money.amount - it.left)),
-            refundable: assets.format(asset, found.map_or(0, |it| it.left)),
+            refundable: assets.format(
+                asset,
+                found.filter(|it| !it.is_owned).map_or(0, |it| it.left),
+            ),
             entry,
         })
     }
@@ -190,7 +203,7 @@ fn id_of(entry: &Entry) -> Option<Incoming> {
     }
 }
 
-fn refundable(tables: &mut Tables, payment: Incoming) -> Option<Refundable> {
+fn refundable(keys: &Keys, tables: &mut Tables, payment: Incoming) -> Option<Refundable> {
     Some(match payment {
         Incoming::Order(id) => {
             let left = tables.left_of(Claim::RefundReceived(id));
@@ -204,6 +217,7 @@ fn refundable(tables: &mut Tables, payment: Incoming) -> Option<Refundable> {
                 payment,
                 money: order.received,
                 left,
+                is_owned: false,
                 request,
                 hold,
                 reference: order.reference.clone(),
@@ -211,12 +225,15 @@ fn refundable(tables: &mut Tables, payment: Incoming) -> Option<Refundable> {
         }
         Incoming::Remittance(id) => {
             let left = tables.left_of(Claim::RefundSent(id));
+            let owner = owner_of_credit(keys, tables, id);
+            let is_owned = owner.is_some_and(|it| tables.treasury_orders.get(&it).is_some());
             let credit = &tables.received.get(&id)?.credit;
             let paid = credit.request.and_then(|it| tables.intents.get(&it));
             Refundable {
                 payment,
                 money: credit.money,
                 left,
+                is_owned,
                 request: credit.request,
                 hold: None,
                 reference: paid

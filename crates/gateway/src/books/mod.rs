@@ -74,7 +74,7 @@ pub use self::rebuilding::Lost;
 pub use self::refusals::{RefusalFilter, RefusalPage};
 pub use self::remittances::{
     Asker, Described, Disclosure, Draw, Inquiries, Inquiry, Offered, Offers, Price, Ration, Recall,
-    Recalled, Sought, Tariff, Told,
+    Recalled, Sought, Tariff, Told, issuers_order_id, owner_of_credit, redemption_id,
 };
 pub use self::reports::ByAsset;
 pub use self::review_queue::{LONGEST_PAUSE_MS, ReviewWork};

@@ -51,6 +51,7 @@ impl Orders {
                 .map(id_or_phone)
                 .transpose()?;
             self.check_free(&id, phone.clone(), may_take_phone).await?;
+            let may_rename = known.row.is_some() && details.name.is_some();
             let mut profile = self.profile(&id, known, &contact).await?;
             profile.accepts_remittances = details
                 .accepts_remittances
@@ -67,6 +68,11 @@ impl Orders {
                 .ask(Request::Change { change, since }, &grounds)
                 .await?
             {
+                Decision::Done if may_rename => {
+                    let pays_it =
+                        |deal: &records::Deal| deal.credit.iter().any(|it| it.customer == id);
+                    return self.see_out(pays_it).await.and(Ok(shown));
+                }
                 Decision::Done => return Ok(shown),
                 Decision::Overtaken => {}
                 decision => return Err(unrecorded(decision)),

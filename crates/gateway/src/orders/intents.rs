@@ -127,6 +127,11 @@ impl Orders {
         id: &str,
     ) -> Reply<Intended> {
         let intent = self.books.intent(kind, kind.read(id)?).await?.intent.key.id;
+        if self.books.treasury_order(intent).await?.is_some() {
+            return Err(ErrorCode::Declined.because(format!(
+                "it belongs to the treasury order tre_{intent}; cancel that"
+            )));
+        }
         let by = Some(token.name.clone());
         let decision = self
             .ask(Request::End(Ending { intent, by }), &grounds(token))

@@ -8,6 +8,7 @@ mod answers;
 mod customers;
 mod erasing;
 mod intents;
+mod open_deals;
 mod ordering;
 mod payments;
 mod refunds;
@@ -20,6 +21,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use trellis_books::{Decision, Grounds, Request};
 
+use self::open_deals::OpenDeals;
 pub use self::ordering::{Cleared, Ordering};
 use crate::books::Books;
 use crate::error::{ApiError, ErrorCode, Reply};
@@ -34,6 +36,7 @@ pub struct Orders {
     intake: Intake,
     /// Without it, whatever must be screened waits in a review.
     webhooks: Option<Arc<Webhooks>>,
+    open_deals: OpenDeals,
 }
 
 impl Orders {
@@ -42,6 +45,7 @@ impl Orders {
             books,
             intake,
             webhooks,
+            open_deals: OpenDeals::default(),
         }
     }
 

@@ -6,25 +6,29 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use trellis_books::records::{Credit, Reason};
-use trellis_books::{Authority, Decision, Grounds, Id, Request};
+use trellis_books::{Decision, Grounds, Id, Request};
 
-use super::desk::Desk;
+use super::desk::{Desk, Priced};
+use super::issuer::Issuer;
 use super::payee::{Payees, Welcome};
+use super::present::Present;
 use crate::books::{Books, Disclosure, Offered, Offers};
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode, Reply};
-use crate::intake::{Intake, grounds};
-use crate::model::{id_or_phone, is_phone, to_text};
-use crate::partners::{Acceptance, Offer};
+use crate::intake::Intake;
+use crate::model::{id_or_phone, is_phone};
+use crate::partners::{Acceptance, Offer, Path};
 
 /// How long an offer may wait for the partner's earlier transfers to end.
 const PATIENCE: Duration = Duration::from_secs(6);
+/// How often the price of one offer is checked, if the rate keeps changing before the writer has it.
+const PRICE_CHECKS: usize = 3;
 
 pub struct Authorizer {
     pub(super) books: Arc<Books>,
     pub(super) payees: Arc<Payees>,
     pub(super) desk: Arc<Desk>,
-    intake: Intake,
+    pub(super) intake: Intake,
     offers: Offers,
 }
 
@@ -45,14 +49,19 @@ impl Authorizer {
     }
 
     /// Making the same offer again is harmless.
-    pub(super) async fn consider(&self, firm: &str, offer: &Offer) -> Reply<Acceptance> {
-        let grounds = grounds(Authority::Partner(to_text("a firm", firm)?));
+    pub(super) async fn consider(
+        &self,
+        firm: &str,
+        offer: &Offer,
+        present: &Present<'_>,
+        issuer: &Issuer,
+    ) -> Reply<Acceptance> {
         let (network, me, path) = (self.books.network(), self.books.address(), &offer.path);
         let malformed = || {
             ErrorCode::BadRequest.because("that is no transfer that its account could be party to")
         };
         let transfer = offer.transfer(&network, firm).ok_or_else(malformed)?;
-        let id = transfer.id(&network).ok_or_else(malformed)?;
+        let reference = Id::of(transfer.id(&network).ok_or_else(malformed)?);
         let is_timely = offer.expires_ms <= now_ms() + 2 * self.books.lifetime_ms();
         if !is_timely
             || (path.to == me) != offer.announcement.is_some()
@@ -72,27 +81,22 @@ impl Authorizer {
         let phone = named.map(|it| id_or_phone(&it.payee)).transpose()?;
         let mut trade = None;
         if path.via == me {
-            trade = self
-                .desk
-                .trade(
-                    firm,
-                    path,
-                    offer.quote.as_ref(),
-                    Id::of(id),
-                    offer.expires_ms,
-                )
-                .await?;
-            match &trade {
-                None => return Ok(Acceptance::PriceChanged),
-                Some(trade) if is_screened => self.desk.screen(trade, path, Id::of(id)).await?,
-                Some(_) => {}
+            let quote = offer.quote.as_ref();
+            let trade =
+                trade.insert((self.desk).trade(firm, path, quote, reference, offer.expires_ms)?);
+            let has_more_to_ask = is_screened || offer.announcement.is_some();
+            if has_more_to_ask && quote.is_none() && self.desk.check_price(path).await?.is_none() {
+                return Ok(Acceptance::PriceChanged);
+            } else if is_screened {
+                self.desk.screen(trade, path, reference).await?;
             }
         }
-        let welcome = self.welcome(firm, offer, Id::of(id)).await?;
-        let (is_desk, credit) = (
-            trade.is_some(),
-            welcome.as_ref().map(|it| it.credit.clone()),
-        );
+        let welcome = self.welcome(firm, offer, reference, present).await?;
+        let credit = welcome.as_ref().map(|it| it.credit.clone());
+        if let Some(credit) = &credit {
+            issuer.note_offer(offer, credit, reference, present).await?;
+        }
+        let grounds = (present.grounds).given(welcome.as_ref().and_then(|it| it.premise.clone()));
         let request = Request::Authorize {
             transfer,
             trade,
@@ -100,25 +104,71 @@ impl Authorizer {
             is_screened,
             phone,
         };
-        let deadline = Instant::now() + PATIENCE;
-        if let Some(decision) = self.send(request, grounds, deadline).await? {
-            return Err(declined(decision, is_desk));
+        let sent = match path.via == me && offer.quote.is_none() {
+            true => {
+                self.send_at_the_present_price(request, &grounds, path)
+                    .await?
+            }
+            false => Some(
+                self.send(request, grounds, Instant::now() + PATIENCE)
+                    .await?,
+            ),
+        };
+        let described = welcome.map(|it| (it.described, it.disclosure));
+        match (sent, described) {
+            (None, _) => Ok(Acceptance::PriceChanged),
+            (Some(Decision::Done), Some((Some(_), Disclosure::OncePaid))) => {
+                Ok(Acceptance::NamedOncePaid)
+            }
+            (Some(Decision::Done), described) => Ok(Acceptance::Authorized(
+                described.and_then(|it| it.0.map(Box::new)),
+            )),
+            // The same offer has come before, when its payee was another person. The recorded credit says who is paid.
+            (Some(Decision::Other), Some(_)) => Ok(Acceptance::NamedOncePaid),
+            (Some(decision), _) => Err(declined(decision)),
         }
-        Ok(match welcome.map(|it| (it.described, it.disclosure)) {
-            Some((Some(_), Disclosure::OncePaid)) => Acceptance::NamedOncePaid,
-            Some((payee, _)) => Acceptance::Authorized(payee.map(Box::new)),
-            None => Acceptance::Authorized(None),
-        })
+    }
+
+    /// `None` if the amounts are not those of the desk's price.
+    async fn send_at_the_present_price(
+        &self,
+        request: Request,
+        grounds: &Grounds,
+        path: &Path,
+    ) -> Reply<Option<Decision>> {
+        let patience = Instant::now() + PATIENCE;
+        for _ in 0..PRICE_CHECKS {
+            let Some(Priced { premise, deadline }) = self.desk.check_price(path).await? else {
+                break;
+            };
+            let sent = self.send(
+                request.clone(),
+                grounds.given([premise]),
+                deadline.unwrap_or(patience),
+            );
+            match sent.await {
+                Ok(Decision::Overtaken) => {}
+                Err(_) if deadline.is_some() => {}
+                sent => return sent.map(Some),
+            }
+        }
+        Ok(None)
     }
 
     /// The firm's part as the payee's, with its details committed.
-    async fn welcome(&self, firm: &str, offer: &Offer, reference: Id) -> Reply<Option<Welcome>> {
+    async fn welcome(
+        &self,
+        firm: &str,
+        offer: &Offer,
+        reference: Id,
+        present: &Present<'_>,
+    ) -> Reply<Option<Welcome>> {
         let Some(announcement) = &offer.announcement else {
             return Ok(None);
         };
         let mut welcome = self
             .payees
-            .welcome(firm, announcement, &offer.path, reference)
+            .welcome(firm, announcement, &offer.path, reference, present)
             .await?;
         let Credit {
             customer, details, ..
@@ -138,30 +188,23 @@ impl Authorizer {
         Ok(Some(welcome))
     }
 
-    /// Returns as soon as the authorization has left, or else with the decision against it. That it has left promises nothing,
+    /// It is `Done` as soon as the authorization has left. That it has left promises nothing,
     /// since the sender goes by the ledger alone.
-    async fn send(
-        &self,
-        request: Request,
-        grounds: Grounds,
-        deadline: Instant,
-    ) -> Reply<Option<Decision>> {
+    async fn send(&self, request: Request, grounds: Grounds, deadline: Instant) -> Reply<Decision> {
         let (intake, (tell, mut told)) = (self.intake.clone(), mpsc::unbounded_channel());
         let deciding =
             tokio::spawn(
                 async move { intake.ask_telling(request, &grounds, deadline, tell).await },
             );
         if told.recv().await.is_some() {
-            return Ok(None);
+            return Ok(Decision::Done);
         }
-        let decision = deciding.await.expect("asking does not panic")?.decision;
-        Ok(Some(decision)
-            .filter(|it| !matches!(it, Decision::Done | Decision::Other | Decision::Ended)))
+        Ok(deciding.await.expect("asking does not panic")?.decision)
     }
 }
 
 /// The firm's balances, limits, blocks and freezes are its own business.
-fn declined(decision: Decision, is_desk: bool) -> ApiError {
+fn declined(decision: Decision) -> ApiError {
     match decision {
         Decision::Declined(
             reason @ (Reason::QuoteUsed
@@ -173,12 +216,15 @@ fn declined(decision: Decision, is_desk: bool) -> ApiError {
         Decision::Declined(Reason::AlreadyRefunded) => {
             ErrorCode::Declined.because("that remittance has been refunded")
         }
-        Decision::Declined(_) if is_desk => {
+        Decision::Declined(Reason::NoQuote) => {
             ErrorCode::NoQuote.because("it cannot make this trade now")
         }
         Decision::Declined(_) => ErrorCode::Declined.because("the payee takes no remittances"),
         Decision::Malformed => {
             ErrorCode::BadRequest.because("the transfer's moves are not those of the offer")
+        }
+        Decision::Ended => {
+            ErrorCode::TryLater.because("its authorization of that transfer has lapsed")
         }
         _ => ErrorCode::TryLater.because("it cannot decide that now"),
     }

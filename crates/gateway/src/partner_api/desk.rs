@@ -4,17 +4,20 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use serde_json::json;
+use tokio::time::Instant;
 use trellis_books::records::Trade;
-use trellis_books::{Id, Text};
-use trellis_ledger::{AssetId, Hash};
+use trellis_books::{Id, Premise, Text};
+use trellis_ledger::Hash;
 
-use super::price_board::PriceBoard;
+use super::present::Present;
+use super::price_board::{PRICE_GRACE, PriceBoard, is_within_grace};
 use crate::books::{Books, Tariff};
 use crate::clock::now_ms;
 use crate::config::Remittances;
 use crate::error::{ErrorCode, Reply, SetupError};
 use crate::keys::Keys;
 use crate::model::{HeldRequest, PaymentKind, Verdict, to_text};
+use crate::money::Money;
 use crate::orders::Orders;
 use crate::partners::{DeskQuote, Path, PriceList, Wanted};
 
@@ -26,6 +29,14 @@ pub struct Desk {
     books: Arc<Books>,
     orders: Arc<Orders>,
     board: PriceBoard,
+}
+
+/// What a trade with no quote goes by.
+pub struct Priced {
+    /// The desk's present rate.
+    pub premise: Premise,
+    /// If its price is an earlier one, the writer must decide it by then.
+    pub deadline: Option<Instant>,
 }
 
 impl Desk {
@@ -58,14 +69,41 @@ impl Desk {
         Some(self.board.list(since).await)
     }
 
-    pub async fn quote(&self, firm: &str, wanted: Wanted) -> Reply<DeskQuote> {
-        let tariff = match wanted {
-            Wanted::ToPay { price, payee_asset } => self.tariff(price.asset, payee_asset).await?,
-            Wanted::ToReceive { asset, received } => self.tariff(asset, received.asset).await?,
+    /// What the sender pays and what the payee gets, at the price in these books.
+    pub async fn price(&self, wanted: Wanted) -> Reply<(Tariff, Money, Money)> {
+        self.customer()?;
+        let (_, tariff) = match wanted {
+            Wanted::ToPay { price, payee_asset } => {
+                self.books.tariff(price.asset, payee_asset).await?
+            }
+            Wanted::ToReceive { asset, received } => {
+                self.books.tariff(asset, received.asset).await?
+            }
         };
+        if tariff.rate == 0 {
+            return Err(ErrorCode::NoQuote.because("it does not make that exchange"));
+        }
         let amounts = wanted.amounts(tariff, self.books.assets());
         let (price, received) = amounts
             .ok_or_else(|| ErrorCode::NoQuote.because("the amount is too small or too large"))?;
+        Ok((tariff, price, received))
+    }
+
+    /// A quote binds the desk and makes no record, so it must come from books that have every change of price that was answered.
+    pub async fn quote(
+        &self,
+        firm: &str,
+        wanted: Wanted,
+        present: &Present<'_>,
+    ) -> Reply<DeskQuote> {
+        self.customer()?;
+        let is_fresh = is_within_grace(self.books.working.head().close_time_ms, now_ms());
+        let mut priced = self.price(wanted).await;
+        if !is_fresh || priced.is_err() {
+            present.reach().await?;
+            priced = self.price(wanted).await;
+        }
+        let (tariff, price, received) = priced?;
         let mut quote = DeskQuote {
             nonce: Hash(rand::random()),
             desk: self.books.firm().into(),
@@ -80,16 +118,44 @@ impl Desk {
         Ok(quote)
     }
 
-    /// The desk's part in the remittance `reference`, which can settle until `expires_ms`. It is `None` if there is no quote,
-    /// and the amounts are not those of the present price. It is yet to be screened.
-    pub async fn trade(
+    /// `None` unless the amounts are those of the present price, or of one that has only just been replaced.
+    pub async fn check_price(
+        &self,
+        &Path {
+            price, received, ..
+        }: &Path,
+    ) -> Reply<Option<Priced>> {
+        let (buys, sells) = (price.asset, received.asset);
+        let wanted = Wanted::ToPay {
+            price,
+            payee_asset: sells,
+        };
+        let fits = |it: Tariff| {
+            it.rate > 0 && wanted.amounts(it, self.books.assets()) == Some((price, received))
+        };
+        let (_, tariff @ Tariff { rate, fee }) = self.books.tariff(buys, sells).await?;
+        let priced = Priced {
+            premise: Premise::Rate {
+                buys,
+                sells,
+                rate,
+                fee,
+            },
+            deadline: (!fits(tariff)).then(|| Instant::now() + PRICE_GRACE / 4),
+        };
+        Ok((fits(tariff) || self.board.honours(buys, sells, fits)).then_some(priced))
+    }
+
+    /// The desk's part in the remittance `reference`, which can settle until `expires_ms`. It is yet to be screened, and without
+    /// a quote its price is yet to be checked.
+    pub fn trade(
         &self,
         firm: &str,
         path: &Path,
         quote: Option<&DeskQuote>,
         reference: Id,
         expires_ms: u64,
-    ) -> Reply<Option<Trade>> {
+    ) -> Reply<Trade> {
         let (
             customer,
             Path {
@@ -102,26 +168,14 @@ impl Desk {
                 return Err(ErrorCode::BadRequest
                     .because("the transfer is not as quoted, or outlasts the quote"));
             }
-        } else {
-            let (buys, sells) = (price.asset, received.asset);
-            let wanted = Wanted::ToPay {
-                price,
-                payee_asset: sells,
-            };
-            let fits =
-                |tariff| wanted.amounts(tariff, self.books.assets()) == Some((price, received));
-            if !self.board.honours(buys, sells, fits) && !fits(self.tariff(buys, sells).await?) {
-                return Ok(None);
-            }
         }
-        let trade = Trade {
+        Ok(Trade {
             customer,
             gives: received.into(),
             gets: price.into(),
             quote: quote.map_or(reference, |it| Id::of(it.nonce)),
             firm: to_text("the firm", firm)?,
-        };
-        Ok(Some(trade))
+        })
     }
 
     /// A trade cannot wait for a person.
@@ -154,13 +208,6 @@ impl Desk {
 
     fn customer(&self) -> Reply<&Text> {
         (self.customer.as_ref()).ok_or_else(|| ErrorCode::NoQuote.because("it runs no desk"))
-    }
-
-    async fn tariff(&self, buys: AssetId, sells: AssetId) -> Reply<Tariff> {
-        self.customer()?;
-        let (_, tariff) = self.books.tariff(buys, sells).await?;
-        let unmade = || ErrorCode::NoQuote.because("it does not make that exchange");
-        (tariff.rate > 0).then_some(tariff).ok_or_else(unmade)
     }
 
     /// Whether this desk gave the quote to that firm, and it still holds.

@@ -2,17 +2,15 @@
 
 use std::sync::Arc;
 
-use trellis_books::records::{
-    Claim, ReviewState, Source, TreasuryKind, TreasuryOrder, TreasuryState,
-};
-use trellis_books::{Id, Money, Text};
-use trellis_ledger::encode;
+use trellis_books::records::{TreasuryKind, TreasuryOrder, TreasuryState};
+use trellis_books::{Id, Text};
 
-use crate::books::Books;
+use crate::books::{Books, issuers_order_id, redemption_id};
 use crate::clock::now_ms;
 use crate::config::Remittances;
 use crate::error::{ErrorCode, Reply, SetupError};
 use crate::model::{TreasuryStatus, short_text, to_text};
+use crate::names::words;
 use crate::orders::Orders;
 use crate::partners::{TreasuryNotice, TreasuryReport};
 
@@ -21,7 +19,7 @@ const OPEN_PER_PARTNER: usize = 100;
 const FUNDINGS_PER_REFERENCE: u8 = 16;
 
 pub struct Issuer {
-    books: Arc<Books>,
+    pub(super) books: Arc<Books>,
     orders: Arc<Orders>,
     reserve: Option<Text>,
 }
@@ -57,39 +55,44 @@ impl Issuer {
     /// One transfer must not be paid for twice. So a redemption's id follows from its remittance, and a funding's from its bank
     /// reference, and from how many fundings with that have ended unpaid.
     pub async fn hear(&self, firm: &str, notice: &TreasuryNotice) -> Reply<TreasuryReport> {
+        if TreasuryKind::Redemption == notice.kind.into() {
+            let id = redemption_id(self.books.keys(), firm, Id(notice.link));
+            return Ok(report_on(&self.find_or_take_in(id, firm, notice).await?));
+        }
+        let reference = as_banks_print(&notice.bank_reference);
         for earlier in 0..FUNDINGS_PER_REFERENCE {
-            let subject = match notice.kind.into() {
-                TreasuryKind::Funding => encode(&(0u8, firm, &notice.bank_reference, earlier)),
-                TreasuryKind::Redemption => encode(&(1u8, firm, notice.link)),
-            };
-            let id = Id::of(self.books.keys().tag("partner's treasury order", &subject));
-            let order = match self.books.treasury_order(id).await? {
-                Some(order) => order,
-                None => {
-                    self.orders
-                        .record_step(self.take_in(id, firm, notice).await?, None)
-                        .await?
-                }
-            };
-            match order.state {
-                _ if order.link == Some(Id(notice.link)) => {
-                    return Ok(TreasuryReport {
-                        status: TreasuryStatus::of(&order.state),
-                        note: order.remark.map(|it| it.to_string()),
-                    });
-                }
-                TreasuryState::Rejected | TreasuryState::Cancelled | TreasuryState::Expired => {}
-                TreasuryState::Completed | TreasuryState::Failed => break,
-                _ => {
-                    return Err(ErrorCode::TryLater
-                        .because("another order with that bank reference is open"));
+            let id = issuers_order_id(self.books.keys(), &(0u8, firm, &reference, earlier));
+            if self.books.treasury_order(id).await?.is_none() {
+                // The ids of orders from earlier releases follow from the reference as it was written.
+                let is_alike = |other: &str| as_banks_print(other) == reference;
+                let mut alike = self.books.fundings_of(firm, is_alike).await?;
+                alike.sort_by_key(|it| it.link != Some(Id(notice.link)));
+                if let Some(answer) = alike.iter().find_map(|it| answer_beside(it, notice)) {
+                    return answer;
                 }
             }
+            let order = self.find_or_take_in(id, firm, notice).await?;
+            if let Some(answer) = answer_beside(&order, notice) {
+                return answer;
+            }
         }
-        Ok(TreasuryReport {
-            status: TreasuryStatus::Rejected,
-            note: Some("that bank reference has been used".into()),
-        })
+        Ok(used_reference())
+    }
+
+    async fn find_or_take_in(
+        &self,
+        id: Id,
+        firm: &str,
+        notice: &TreasuryNotice,
+    ) -> Reply<TreasuryOrder> {
+        match self.books.treasury_order(id).await? {
+            Some(order) => Ok(order),
+            None => {
+                (self.orders)
+                    .record_step(self.take_in(id, firm, notice).await?, None)
+                    .await
+            }
+        }
     }
 
     async fn take_in(&self, id: Id, firm: &str, notice: &TreasuryNotice) -> Reply<TreasuryOrder> {
@@ -106,10 +109,7 @@ impl Issuer {
                 .with_assets(|it| it.check(notice.money))
                 .await?
                 .into(),
-            TreasuryKind::Redemption => {
-                self.redeemed(link, partner.clone(), reserve.clone())
-                    .await?
-            }
+            TreasuryKind::Redemption => self.redeemed(id, firm, notice).await?,
         };
         Ok(TreasuryOrder {
             id,
@@ -128,31 +128,36 @@ impl Issuer {
             problem: None,
         })
     }
+}
 
-    /// What the reserve has kept of that remittance from `firm`, once it may spend it.
-    async fn redeemed(&self, reference: Id, firm: Text, reserve: Text) -> Reply<Money> {
-        let kept = self.books.look(move |rows| {
-            let received = rows.tables.received.get(&reference)?.clone();
-            let review = (received.review.as_ref()).and_then(|it| rows.tables.reviews.get(it));
-            let is_allowed = review.is_none_or(|it| it.state == ReviewState::Allowed);
-            let (credit, amount) = (
-                received.credit,
-                rows.tables.left_of(Claim::RefundSent(reference)),
-            );
-            let is_plain =
-                credit.request.is_none() && matches!(credit.source, Source::Remittance { .. });
-            let counts = is_allowed
-                && is_plain
-                && amount > 0
-                && credit.firm == firm
-                && credit.customer == reserve;
-            counts.then_some(Money {
-                amount,
-                ..credit.money
-            })
-        });
-        (kept.await?).ok_or_else(|| {
-            ErrorCode::TryLater.because("the reserve does not have that remittance to spend")
-        })
+/// Banks change the case of a reference, and drop its spaces, punctuation and accents.
+fn as_banks_print(reference: &str) -> String {
+    words(reference).concat()
+}
+
+/// The answer to a funding, if `order` has its bank reference and has not freed that.
+fn answer_beside(order: &TreasuryOrder, notice: &TreasuryNotice) -> Option<Reply<TreasuryReport>> {
+    use TreasuryState::*;
+    Some(match order.state {
+        _ if order.link == Some(Id(notice.link)) => Ok(report_on(order)),
+        Rejected | Cancelled | Expired => return None,
+        Completed | Failed => Ok(used_reference()),
+        Placed | Paying { .. } | AwaitingIssuer => {
+            Err(ErrorCode::TryLater.because("another order with that bank reference is open"))
+        }
+    })
+}
+
+fn report_on(order: &TreasuryOrder) -> TreasuryReport {
+    TreasuryReport {
+        status: TreasuryStatus::of(&order.state),
+        note: order.remark.as_ref().map(Text::to_string),
+    }
+}
+
+fn used_reference() -> TreasuryReport {
+    TreasuryReport {
+        status: TreasuryStatus::Rejected,
+        note: Some("that bank reference has been used".into()),
     }
 }

@@ -8,7 +8,9 @@ mod guesses;
 mod issuer;
 mod naming;
 mod payee;
+mod present;
 mod price_board;
+mod redemptions;
 mod refunds;
 
 use std::collections::BTreeMap;
@@ -21,7 +23,7 @@ use axum::{Extension, Json, Router};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::timeout;
-use trellis_books::Id;
+use trellis_books::{Authority, Id};
 use trellis_net::Connection;
 
 use self::allowance::{Allowance, FAILED_QUESTION_BYTES, LEAST_QUESTION_BYTES};
@@ -29,13 +31,16 @@ pub use self::authorizer::Authorizer;
 pub use self::desk::Desk;
 pub use self::issuer::Issuer;
 pub use self::payee::Payees;
+pub use self::present::Present;
 pub use self::price_board::PRICE_GRACE;
 use crate::books::Sought;
 use crate::clock::now_ms;
 use crate::config::Remittances;
 use crate::error::{ErrorCode, Reply};
 use crate::http::{InBody, MAX_PARTNER_BODY_BYTES, REPLY_TIME};
+use crate::intake::grounds;
 use crate::keys::Keys;
+use crate::model::to_text;
 use crate::partners::{
     AccountTag, Context, Conversation, DecryptionKey, Envelope, Greeting, Identity, MOST_QUESTIONS,
     MOST_SOUGHT, Message, PASS, PATH, Question, RECALLED_BYTES, Unreadable, VERSION,
@@ -164,7 +169,14 @@ impl PartnerServer {
     }
 
     async fn answer(&self, firm: &str, question: Question, is_alone: bool) -> Reply<Value> {
-        let Authorizer { payees, desk, .. } = &self.authorizer;
+        let Authorizer {
+            payees,
+            desk,
+            intake,
+            ..
+        } = &self.authorizer;
+        let grounds = &grounds(Authority::Partner(to_text("a firm", firm)?));
+        let present = &Present { intake, grounds };
         Ok(match question {
             Question::LookUp { payee } => json!(payees.look_up(firm, &payee).await?),
             Question::Find { phone, sender } => {
@@ -173,8 +185,12 @@ impl PartnerServer {
             Question::Scan(request) => json!(payees.scan(firm, Id(request)).await?),
             Question::Reserve => json!(self.issuer.reserve()?),
             Question::Treasury(notice) => json!(self.issuer.hear(firm, &notice).await?),
-            Question::Quote(wanted) => json!(desk.quote(firm, wanted).await?),
-            Question::Offer(offer) => json!(self.authorizer.consider(firm, &offer).await?),
+            Question::Quote(wanted) => json!(desk.quote(firm, wanted, present).await?),
+            Question::Offer(offer) => json!(
+                self.authorizer
+                    .consider(firm, &offer, present, &self.issuer)
+                    .await?
+            ),
             Question::Beneficiary { reference, id } => {
                 json!(
                     beneficiaries::find(&self.authorizer.books, firm, [Id(reference), Id(id)])

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde_json::{Value, json};
-use trellis_books::Id;
 use trellis_books::records::{Credit, Source};
+use trellis_books::{Id, Premise};
 
 use super::naming::{Naming, WITHHELD};
+use super::present::Present;
 use super::refunds::Refunds;
 use crate::books::{Asker, Books, Disclosure, Inquiries, Inquiry, show_customer};
 use crate::clock::now_ms;
@@ -42,6 +43,8 @@ pub struct Welcome {
     /// Who the payee is, if the announcement did not say.
     pub described: Option<Person>,
     pub disclosure: Disclosure,
+    /// The name and the number that the payee was taken to have.
+    pub premise: Option<Premise>,
 }
 
 impl Payees {
@@ -73,7 +76,8 @@ impl Payees {
     }
 
     pub(super) async fn look_up(&self, firm: &str, payee: &str) -> Reply<Payee> {
-        let (Customer { id, name, .. }, _) = self.find(firm, payee, None, Asker::default()).await?;
+        let (Customer { id, name, .. }, ..) =
+            self.find(firm, payee, None, Asker::default()).await?;
         if name.is_some() && !self.naming.may_name(firm, &id).await? {
             return Err(ErrorCode::TooManyLookUps.because(
                 "this firm has been told too many names today; use /v1/payees, or ask it to raise names_per_day",
@@ -84,7 +88,11 @@ impl Payees {
 
     /// The payee has handed out the request's id, and nobody can guess one, so this counts toward no allowance.
     pub(super) async fn scan(&self, firm: &str, request: Id) -> Reply<ScannedRequest> {
-        self.payee_of(firm, request).await?;
+        // An issuer asks this each second of a funding that it has been told of.
+        let funding = self.books.treasury_order(request).await?;
+        if funding.is_none_or(|it| it.partner.as_str() != firm) {
+            self.payee_of(firm, request).await?;
+        }
         self.books.scan(request).await
     }
 
@@ -104,20 +112,51 @@ impl Payees {
         self.books.customer(payee.as_str()).await?.ok_or_else(gone)
     }
 
+    /// A "no" stands only if the books, once they are present, have no change to the payee since it was judged.
     pub async fn welcome(
         &self,
         firm: &str,
         announcement: &Announcement,
         path: &Path,
         reference: Id,
+        present: &Present<'_>,
+    ) -> Reply<Welcome> {
+        let judged_at = self.books.working.head().last.sequence;
+        let judge = || self.judge(firm, announcement, path, reference, present);
+        match judge().await {
+            Err(error)
+                if error.code.reason().is_some()
+                    && !announcement.is_refund
+                    && !announcement.is_request =>
+            {
+                present.reach().await?;
+                let (_, row) = (self.books)
+                    .customer_row(id_or_phone(&announcement.payee)?)
+                    .await?;
+                match row.is_some_and(|it| it.changed.max(it.controls_changed) > judged_at) {
+                    true => judge().await,
+                    false => Err(error),
+                }
+            }
+            judged => judged,
+        }
+    }
+
+    async fn judge(
+        &self,
+        firm: &str,
+        announcement: &Announcement,
+        path: &Path,
+        reference: Id,
+        present: &Present<'_>,
     ) -> Reply<Welcome> {
         let (assets, senders_id) = (self.books.assets(), Id(announcement.id));
         announcement.check()?;
         let (money, mut request) = (path.received, None);
-        let (source, (customer, disclosure)) = if announcement.is_refund {
+        let (source, (customer, disclosure, premise)) = if announcement.is_refund {
             let (of, part, sender) = self
                 .refunds
-                .find_sender(firm, &announcement.payee, path)
+                .find_sender(firm, &announcement.payee, path, present)
                 .await?;
             (
                 Source::Refund {
@@ -125,7 +164,7 @@ impl Payees {
                     senders_id,
                     part,
                 },
-                (sender, Disclosure::Now),
+                (sender, Disclosure::Now, None),
             )
         } else if announcement.is_request {
             let id = IntentKind::Request
@@ -138,7 +177,7 @@ impl Payees {
                 .map_err(as_unknown_payee)?;
             (
                 Source::Remittance { senders_id },
-                (self.payee_of(firm, id).await?, Disclosure::Now),
+                (self.payee_of(firm, id).await?, Disclosure::Now, None),
             )
         } else {
             let asker = Asker {
@@ -197,6 +236,7 @@ impl Payees {
             particulars,
             described: known.filter(|_| announcement.beneficiary.is_none()),
             disclosure,
+            premise,
         })
     }
 
@@ -236,7 +276,7 @@ impl Payees {
         payee: &str,
         announcement: Option<&Announcement>,
         asker: Asker,
-    ) -> Reply<(Customer, Disclosure)> {
+    ) -> Reply<(Customer, Disclosure, Option<Premise>)> {
         let unlisted = || {
             ErrorCode::UnknownFirm.because(format!("{firm:?} is not among this gateway's partners"))
         };
@@ -290,7 +330,13 @@ impl Payees {
                 {
                     return Err(ErrorCode::Declined.because(format!("{payee} has changed hands, or its holder's name has changed, since the order was held")));
                 }
-                Ok((show_customer(&row.profile, contact), disclosure))
+                let (customer, details) = (row.profile.id.clone(), row.profile.details);
+                let premise = Premise::Details { customer, details };
+                Ok((
+                    show_customer(&row.profile, contact),
+                    disclosure,
+                    Some(premise),
+                ))
             }
         }
     }

@@ -7,6 +7,7 @@ use trellis_books::Id;
 use trellis_books::records::{Answer, Destination, Order, Status};
 use trellis_ledger::AssetId;
 
+use super::present::Present;
 use crate::books::Books;
 use crate::error::{ErrorCode, Reply};
 use crate::model::Customer;
@@ -34,18 +35,24 @@ impl Refunds {
         firm: &str,
         id: &str,
         path: &Path,
+        present: &Present<'_>,
     ) -> Reply<(Id, u64, Customer)> {
         let detail = json!({ "refund_of": id });
         self.books
             .audit(&format!("partner {firm}"), "announced a refund", &detail)
             .await?;
+        let mut found = self.find_remittance(firm, id).await;
+        if found.is_err() {
+            present.reach().await?;
+            found = self.find_remittance(firm, id).await;
+        }
         let Order {
             key,
             payer,
             paid,
             received,
             ..
-        } = self.find_remittance(firm, id).await?;
+        } = found?;
         let declined = |why| Err(ErrorCode::Declined.because(why));
         let money = path.received;
         let part = if money.asset == received.asset {

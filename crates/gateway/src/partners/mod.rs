@@ -31,4 +31,4 @@ pub use self::messages::{
 pub use self::offer::{Acceptance, AccountTag, Announcement, Beneficiary, Offer, Path};
 pub use self::privacy::{Conversation, DecryptionKey, Unreadable};
 pub use self::quote::{DeskQuote, PriceList, Wanted};
-pub use self::treasury::{TreasuryNotice, TreasuryReport};
+pub use self::treasury::{BANK_REFERENCE, TREASURY_ORDER, TreasuryNotice, TreasuryReport};

@@ -5,6 +5,10 @@ use serde::{Deserialize, Serialize};
 use crate::model::{TreasuryKind, TreasuryStatus};
 use crate::money::Money;
 
+/// Two details of a redemption's remittance. Only a gateway adds the second, which has the order's id at its firm.
+pub const BANK_REFERENCE: &str = "bank_reference";
+pub const TREASURY_ORDER: &str = "treasury_order";
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct TreasuryNotice {
     pub kind: TreasuryKind,

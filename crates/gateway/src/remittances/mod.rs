@@ -8,6 +8,8 @@ mod claims;
 mod finding;
 mod keeping;
 mod offering;
+mod owners;
+mod planning;
 mod polling;
 mod prices;
 mod qr_payments;
@@ -48,6 +50,7 @@ pub struct Counterparts {
     prices: Arc<KnownPrices>,
     claims: Arc<Claims>,
     standing: Standing,
+    is_issuer: bool,
     default_desk: Option<String>,
 }
 
@@ -67,6 +70,7 @@ impl Counterparts {
             prices,
             claims,
             standing: Standing::default(),
+            is_issuer: settings.reserve_customer.is_some(),
             default_desk: settings.default_desk.clone(),
         }
     }

@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, SetOnce, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use trellis_books::records::{Answer, Cancellation, Status};
 use trellis_books::rows::Answered;
-use trellis_books::{Authority, Id, Placement, Request, Text};
+use trellis_books::{Authority, Id, Placement, Premise, Request, Text};
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::Transfer;
 
@@ -52,6 +52,8 @@ pub struct Plan {
     pub exchange: Option<Exchange>,
     /// The order's.
     pub details: Hash,
+    /// What it goes by in the firm's own books.
+    pub premises: Vec<Premise>,
     /// One at each of the other parties.
     pub places: Vec<OwnedSemaphorePermit>,
     objection: Mutex<Option<Objection>>,
@@ -83,6 +85,7 @@ impl Plan {
             announcement,
             exchange,
             details: Hash::default(),
+            premises: Vec::new(),
             places: Vec::new(),
             objection: Mutex::default(),
             described: SetOnce::new(),

@@ -11,8 +11,8 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep, sleep_until};
-use trellis_books::records::Setting;
-use trellis_books::{Change, Credential, Decision, Request};
+use trellis_books::records::{Deal, Route, Setting};
+use trellis_books::{Authority, Change, Credential, Decision, Id, Request};
 use trellis_client::wallet::parse_amount;
 use trellis_ledger::AssetId;
 
@@ -22,6 +22,7 @@ use crate::http::REPLY_TIME;
 use crate::intake::{Intake, grounds};
 use crate::model::Rate;
 use crate::money::{Assets, RATE_DECIMALS};
+use crate::orders::Orders;
 use crate::partner_api::PRICE_GRACE;
 use crate::partners::{Partners, PriceList};
 
@@ -70,10 +71,11 @@ impl KnownPrices {
     }
 }
 
-/// Without a `fee`, that stays as it is. It returns once the desk takes no more offers at the price before.
+/// Without a `fee`, that stays as it is. It returns once only quotes can trade at the price before.
 pub async fn set_rate(
     books: &Books,
     intake: &Intake,
+    orders: &Orders,
     token: &Credential,
     [buys, sells]: [&str; 2],
     rate: &str,
@@ -113,6 +115,7 @@ pub async fn set_rate(
             // Also if nothing has changed: this may repeat a request whose answer was lost.
             if present.rate > 0 || rate == 0 {
                 sleep(PRICE_GRACE).await;
+                see_out_trades(intake, orders, buys, sells).await?;
             }
             Ok(books.show_rate(buys, sells, tariff))
         }
@@ -121,4 +124,24 @@ pub async fn set_rate(
                 .because("another change came between; send the same request again"))
         }
     }
+}
+
+/// Waits for the ends of the trades that the desk has agreed to with no quote, also if their appends are still in flight.
+async fn see_out_trades(
+    intake: &Intake,
+    orders: &Orders,
+    buys: AssetId,
+    sells: AssetId,
+) -> Reply<()> {
+    let now = grounds(Authority::Gateway);
+    (intake.await_the_present(&now, Instant::now() + REPLY_TIME)).await?;
+    let is_unquoted = |deal: &Deal| {
+        let trade =
+            (deal.trade.as_ref()).filter(|it| (it.gets.asset, it.gives.asset) == (buys, sells));
+        trade.is_some_and(|trade| match deal.route {
+            Route::Authorization { transfer } => trade.quote == Id::of(transfer),
+            _ => deal.order.iter().all(|it| it.quote.is_none()),
+        })
+    };
+    orders.see_out(is_unquoted).await
 }

@@ -8,8 +8,8 @@ use trellis_books::Credential;
 use trellis_books::records::Destination;
 
 use super::Remittances;
+use super::planning::Remittance;
 use super::prices::set_rate;
-use super::sending::Remittance;
 use crate::error::{ErrorCode, Reply};
 use crate::ivms101::Person;
 use crate::model::{
@@ -149,6 +149,7 @@ impl Remittances {
         set_rate(
             &self.books,
             &self.intake,
+            &self.orders,
             token,
             [buys, sells],
             &request.rate,

@@ -10,6 +10,7 @@ use crate::config::Scope;
 use crate::error::Reply;
 use crate::model::{Details, Payment, PaymentKind, QrPayment, RefundRequest, RemittanceRequest};
 use crate::orders::PATIENCE;
+use crate::partners::BANK_REFERENCE;
 
 impl Treasury {
     /// Only the books' answer under its key moves the order on, whatever the attempt to pay has returned.
@@ -19,7 +20,10 @@ impl Treasury {
         by: &Text,
         to: &Text,
     ) -> Reply<Option<TreasuryOrder>> {
-        let (key, by) = (self.key_of(order).await?, &Scope::Treasury.held_by(by));
+        let (key, by) = (
+            self.books.treasury_key(order).await?,
+            &Scope::Treasury.held_by(by),
+        );
         if let Err(error) = self.send(order, by, &key, to.to_string()).await
             && !error.code.leaves_open()
             && !error.unpaid
@@ -60,14 +64,6 @@ impl Treasury {
         })
     }
 
-    /// No back end can guess it, and so none can use it first.
-    async fn key_of(&self, order: &TreasuryOrder) -> Reply<String> {
-        let prefix = self.books.look(|rows| rows.tables.key_prefix().to_owned());
-        let step = trellis_ledger::encode(&(order.id, order.version));
-        let tag = Id::of(self.books.keys().tag("treasury payment", &step));
-        Ok(format!("{}treasury-{tag}", prefix.await?))
-    }
-
     /// `to` is the issuer's reserve, the firm's payment request, or the remittance to return.
     async fn send(
         &self,
@@ -78,7 +74,7 @@ impl Treasury {
     ) -> Reply<Payment> {
         let shown = self.books.show_treasury_order(order);
         let (from, amount, asset) = (shown.customer, shown.amount, shown.asset);
-        let details = Details::from([("bank_reference".into(), shown.bank_reference)]);
+        let details = Details::from([(BANK_REFERENCE.into(), shown.bank_reference)]);
         match (&order.key, order.kind) {
             (Some(_), _) => {
                 let request = RemittanceRequest {

@@ -10,7 +10,9 @@ use super::Treasury;
 use crate::clock::now_ms;
 use crate::error::{ErrorCode, Reply};
 use crate::firm_name;
-use crate::model::{self, NewTreasuryOrder, PaymentKind, check_id, short_text, to_text};
+use crate::model::{
+    self, NewTreasuryOrder, PaymentKind, ReviewDecision, check_id, short_text, to_text,
+};
 use crate::orders::unrecorded;
 
 impl Treasury {
@@ -61,6 +63,11 @@ impl Treasury {
             return Err(ErrorCode::BadRequest
                 .because("only the firm that placed an order can cancel it; reject it"));
         }
+        if self.refuse_its_review(token, &order).await? {
+            order = (self.orders)
+                .record_step(order.then(TreasuryState::Cancelled), Some(token))
+                .await?;
+        }
         while let (TreasuryState::Placed, _)
         | (TreasuryState::AwaitingIssuer, TreasuryKind::Funding) = (&order.state, order.kind)
         {
@@ -74,6 +81,24 @@ impl Treasury {
                 Err(ErrorCode::AlreadyPaid.because("its payment has been made, or is under way"))
             }
             _ => Ok(self.books.show_treasury_order(&order)),
+        }
+    }
+
+    /// Whether the order's payment was waiting in a review, which is now refused. That is final, so it can never be made.
+    async fn refuse_its_review(&self, token: &Credential, order: &TreasuryOrder) -> Reply<bool> {
+        let id = (self.books.keys()).payment_id(&self.books.treasury_key(order).await?);
+        let refused = async {
+            self.books.review_row(&id).await?;
+            let (allow, note) = (false, Some("Its treasury order was cancelled.".into()));
+            (self.orders)
+                .decide_review(&id, token, ReviewDecision { allow, note })
+                .await
+        };
+        match refused.await {
+            Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::AlreadyDecided) => {
+                Ok(false)
+            }
+            refused => refused.and(Ok(true)),
         }
     }
 

@@ -1,0 +1,276 @@
+//! Making a request into an order: finding its price, and playing those of its parts that are the firm's own.
+
+use trellis_books::records::{Destination, Key, Purpose, Reason};
+use trellis_books::{Decision, Id, Placement};
+use trellis_ledger::{AssetId, Hash};
+
+use super::Remittances;
+use super::offering::{Exchange, Plan};
+use crate::clock::now_ms;
+use crate::error::{ErrorCode, Reply};
+use crate::ivms101::Person;
+use crate::model::{Customer, RemittanceRequest, check_details, id_or_phone, is_phone};
+use crate::money::Money;
+use crate::orders::unrecorded;
+use crate::partner_api::Present;
+use crate::partners::{Announcement, DeskQuote, Path, Wanted};
+
+/// A request that is well formed.
+pub struct Remittance {
+    pub request: RemittanceRequest,
+    pub to: Destination,
+    pub price: Money,
+    pub payee_asset: AssetId,
+    pub min_received: u64,
+    pub quote: Option<DeskQuote>,
+}
+
+impl Remittances {
+    /// Completes `placement`. Nothing is set aside yet, so it can be abandoned at any point.
+    pub(super) async fn plan(
+        &self,
+        remittance: &Remittance,
+        sender: Customer,
+        placement: &mut Placement,
+        needs_quote: bool,
+        present: &Present<'_>,
+    ) -> Reply<Plan> {
+        let (firm, order, me) = (
+            &remittance.request.firm,
+            &mut placement.order,
+            self.books.address(),
+        );
+        order.purpose = remittance.request.pays_request.map(Purpose::Request);
+        let unowned = self.check_owner(order).await?;
+        let announcement = self.announce(remittance, sender, &order.key).await?;
+        let partners = &self.counterparts(firm)?.partners;
+        let (to, (received, fee, exchange)) = tokio::try_join!(
+            partners.account(firm),
+            self.price(remittance, needs_quote, present)
+        )?;
+        if received.units < remittance.min_received {
+            let amount = self.books.assets().format(received.asset, received.units);
+            return Err(ErrorCode::RateTooLow.because(format!("the payee would get only {amount}")));
+        }
+        let via = match &exchange {
+            Some(it) => {
+                self.counterparts(&it.desk)?
+                    .partners
+                    .account(&it.desk)
+                    .await?
+            }
+            None => me,
+        };
+        let mut plan = Plan::new(
+            firm,
+            Path {
+                price: remittance.price,
+                via,
+                received,
+                to,
+            },
+            announcement,
+            exchange,
+        );
+        let desk = plan
+            .exchange
+            .as_ref()
+            .map(|it| &it.desk)
+            .filter(|it| *it != firm);
+        let places = desk
+            .into_iter()
+            .chain([firm])
+            .map(|it| partners.place_at(it));
+        plan.places = places.collect::<Reply<_>>()?;
+        (order.received, order.fee) = (received.into(), fee);
+        order.quote = remittance.quote.as_ref().map(|it| Id::of(it.nonce));
+        plan.premises.extend(unowned);
+        let payee = self.play_own_parts(&mut plan, placement, present).await?;
+        if firm == self.books.firm() {
+            plan.note_described(payee.clone().map(Box::new));
+        }
+        let (order, told) = (&mut placement.order, plan.announcement.particulars(payee));
+        let own_payee = placement.credit.as_ref().map(|it| &it.customer);
+        plan.details = self
+            .books
+            .keep_of_both(
+                &order.payer,
+                own_payee,
+                plan.announcement.salt,
+                told.encode(),
+            )
+            .await?;
+        order.details = Some(plan.details);
+        let expires_ms = plan.quote().map_or(u64::MAX, |it| it.expires_ms);
+        // The client never saw that quote, so its expiry must not use up the key.
+        if remittance.quote.is_none() && expires_ms < now_ms() + self.least_quote_life_ms() {
+            return Err(ErrorCode::PartnerUnavailable
+                .because("the partners took too long to agree it; send the same request again"));
+        }
+        placement.terms = (plan.path).terms(self.books.firm(), me, Some(plan.binding), expires_ms);
+        Ok(plan)
+    }
+
+    async fn announce(
+        &self,
+        remittance: &Remittance,
+        sender: Customer,
+        key: &Key,
+    ) -> Reply<Announcement> {
+        let request = &remittance.request;
+        let is_refund = matches!(remittance.to, Destination::Refund { .. });
+        let pseudonym = self.books.keys().pseudonym(&request.firm, &sender.id);
+        let given = request
+            .originator
+            .clone()
+            .map(|it| it.with_account(&pseudonym));
+        let originator = given.or_else(|| Person::of_customer(&pseudonym, sender.name.as_deref()));
+        // A refund cannot be given an originator, and both firms have the record of the remittance that it returns.
+        if originator.is_none() && !is_refund {
+            if sender.details_lost {
+                return Err(ErrorCode::TryLater.because("a restore has lost the sender's name; put the customer again, and then send the same request"));
+            } else if sender.name.is_some() {
+                return Err(ErrorCode::BadRequest.because("IVMS101 has room for 100 characters of a name, and the sender's is longer; give an originator"));
+            }
+        }
+        let mut details = request.details.clone();
+        if let Some(phone) = sender.phone {
+            details.entry("sender_phone".into()).or_insert(phone);
+        }
+        self.name_owner(key.text.as_str(), &mut details).await?;
+        check_details(&details)?;
+        let held_ms = match is_phone(&request.to) && request.payee_token.is_none() {
+            true => self.books.held_since_ms(key).await?,
+            false => None,
+        };
+        Ok(Announcement {
+            salt: Hash(rand::random()),
+            id: key.id.0,
+            payee: request.to.clone(),
+            payee_token: request.payee_token.clone(),
+            held_ms,
+            is_refund,
+            is_request: request.pays_request.is_some(),
+            sender: Some(pseudonym),
+            is_payout: key.payout_row().is_some(),
+            originator,
+            beneficiary: request
+                .beneficiary
+                .clone()
+                .map(|it| it.with_account(&request.to)),
+            details,
+        })
+    }
+
+    /// What the payee gets, the desk's fee, and the exchange, if it takes one.
+    async fn price(
+        &self,
+        remittance: &Remittance,
+        needs_quote: bool,
+        present: &Present<'_>,
+    ) -> Reply<(Money, u64, Option<Exchange>)> {
+        let Remittance {
+            price, payee_asset, ..
+        } = *remittance;
+        let by_quote = |quote: DeskQuote, is_chosen| {
+            let (received, fee, desk) = (quote.received, quote.fee, quote.desk.clone());
+            Ok((
+                received,
+                fee,
+                Some(Exchange {
+                    desk,
+                    quote: Some(quote),
+                    is_chosen,
+                }),
+            ))
+        };
+        if let Some(quote) = &remittance.quote {
+            // The writer goes by the last ledger, which on an idle network is seconds old.
+            if quote.expires_ms <= now_ms() {
+                return Err(Reason::QuoteExpired.into());
+            }
+            return by_quote(quote.clone(), true);
+        } else if payee_asset == price.asset {
+            return Ok((price, 0, None));
+        }
+        let desk = self.desk(remittance.request.desk.as_deref())?;
+        let (counterparts, wanted) = (
+            self.counterparts(desk)?,
+            Wanted::ToPay { price, payee_asset },
+        );
+        let is_own = desk == self.books.firm();
+        let known = match is_own {
+            true => counterparts.desk.price(wanted).await.ok().map(|it| it.0),
+            false => counterparts.prices.tariff(desk, price.asset, payee_asset),
+        };
+        if !needs_quote
+            && let Some(tariff) = known
+            && let Some((_, received)) = wanted.amounts(tariff, self.books.assets())
+            && received.units >= remittance.min_received
+        {
+            return Ok((
+                received,
+                tariff.fee,
+                Some(Exchange {
+                    desk: desk.into(),
+                    quote: None,
+                    is_chosen: false,
+                }),
+            ));
+        }
+        let quote = match is_own {
+            true => counterparts.desk.quote(desk, wanted, present).await,
+            false => counterparts.partners.quote(desk, wanted).await,
+        };
+        by_quote(quote?, false)
+    }
+
+    /// If the firm is the desk or the payee's, those parts go in the same record as the order. Returns who its payee is.
+    async fn play_own_parts(
+        &self,
+        plan: &mut Plan,
+        placement: &mut Placement,
+        present: &Present<'_>,
+    ) -> Reply<Option<Person>> {
+        // Its reference follows from its append, so the screening service gets another.
+        let (own, reference) = (self.books.firm(), Id(rand::random()));
+        if plan.exchange.as_ref().is_some_and(|it| it.desk == own) {
+            let desk = &self.counterparts(own)?.desk;
+            let trade = desk.trade(own, &plan.path, plan.quote(), reference, 0)?;
+            desk.screen(&trade, &plan.path, reference).await?;
+            if plan.quote().is_none() {
+                let priced = desk.check_price(&plan.path).await?;
+                let priced = priced.filter(|it| it.deadline.is_none());
+                (plan.premises).push(
+                    priced
+                        .ok_or_else(|| unrecorded(Decision::Overtaken))?
+                        .premise,
+                );
+            }
+            placement.trade = Some(trade);
+        }
+        if plan.firm != own {
+            return Ok(None);
+        }
+        let payees = &self.counterparts(own)?.payees;
+        let mut welcome = payees
+            .welcome(own, &plan.announcement, &plan.path, reference, present)
+            .await?;
+        plan.premises.extend(welcome.premise);
+        let kept = self.books.keep_of_both(
+            &welcome.credit.customer,
+            Some(&placement.order.payer),
+            Hash(rand::random()),
+            welcome.particulars.encode(),
+        );
+        welcome.credit.details = Some(kept.await?);
+        if is_phone(&plan.announcement.payee) {
+            let phone = id_or_phone(&plan.announcement.payee)?;
+            placement
+                .named
+                .push((phone, Some(welcome.credit.customer.clone())));
+        }
+        placement.credit = Some(welcome.credit);
+        Ok(welcome.described)
+    }
+}

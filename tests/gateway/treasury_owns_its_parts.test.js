@@ -1,0 +1,110 @@
+// A treasury order's money moves by ordinary remittances and payment requests, but only as the order says. East is north's issuer.
+
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+
+import { Firm } from "./firms.js";
+import { outcome, speakAs } from "./partner_firms.js";
+import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
+import { CENT, randomHex } from "./rival.js";
+import { SETBACKS } from "./setbacks.js";
+
+const ORDERS = "/v1/treasury/orders";
+/** Each firm's screening service refuses a credit of its amount. */
+const REFUSED = { north: "13.00", east: "17.00" };
+let site, firm, issuer;
+
+before(async () => {
+  site = await Site.open();
+  const network = await startNetwork(site);
+  firm = new Firm(site, network, "north", sqliteFile(site, "north"), { remittances: 'treasury_customers = ["float"]', screens: true, compliance: 'approval_above = { USD = "500" }' });
+  issuer = new Firm(site, network, "east", sqliteFile(site, "east"), { remittances: 'reserve_customer = "reserve"', screens: true });
+  for (const it of [firm, issuer]) it.receiver.screen = ({ type, data }) => ({ verdict: type === "credit.proposed" && data.amount === REFUSED[it.name] ? "refuse" : "allow" });
+  await Promise.all([firm.setUp([issuer]), issuer.setUp([firm])]);
+  await Promise.all([[firm, "float"], [firm, "ann"], [issuer, "reserve"]].map(([it, id]) => it.addCustomer(id, { name: id }, { USD: "10000" })));
+});
+after(() => site?.close());
+
+const place = (kind, more) => firm.settle(ORDERS, { kind, issuer: "east", customer: "float", amount: "100", asset: "USD", bank_reference: randomHex(6), ...more });
+const act = (at, { id }, action, note) => at.settle(`${ORDERS}/${id}/${action}`, { note });
+const heard = (order) => issuer.receiver.expect("treasury_order.awaiting_issuer", (it) => it.bank_reference === order.bank_reference);
+const once = (order, holds) => eventually("the order has moved on", () => firm.call("GET", `${ORDERS}/${order.id}`).then((it) => holds(it) && it), 30_000);
+const ended = (order) => once(order, ({ status }) => !["placed", "paying", "awaiting_issuer"].includes(status));
+const refund = (at, { id }, more = {}) => at.settle(`/v1/incoming/${id}/refund`, more);
+const creditFor = (at, { bank_reference }) =>
+  eventually("the money has come", async () => (await at.call("GET", "/v1/incoming")).payments.find(({ entry }) => entry.details?.bank_reference === bank_reference));
+
+describe("a treasury order", { concurrency: true }, () => {
+  test("one bank reference pays once, however it is spelt", async () => {
+    const first = await place("funding", { bank_reference: "North-41" });
+    await act(issuer, await heard(first), "complete", "FT1");
+    for (const bank_reference of ["NORTH-41", "north 41"]) assert.equal((await ended(await place("funding", { bank_reference }))).status, "rejected");
+  });
+
+  test("a redemption cannot be refunded by hand, in part while it is open, or once it is completed", async () => {
+    const order = await place("redemption");
+    const theirs = await heard(order);
+    const credit = await creditFor(issuer, order);
+    const inPart = await refund(issuer, credit, { amount: "40" });
+    const completed = await act(issuer, theirs, "complete", "FT2");
+    assert.deepEqual([outcome(inPart), outcome(await refund(issuer, credit, { amount: "60" }))], ["declined", "declined"]);
+    assert.deepEqual([credit.refundable, completed.amount, (await ended(order)).amount], ["0.00", "100.00", "100.00"]);
+  });
+
+  test("a funding cannot be cancelled, paid or refunded by the merchants' routes", async () => {
+    const order = await place("funding");
+    const theirs = await heard(order);
+    const pay = (at, from) => at.settle("/v1/payment-requests/pay", { from, qr: `trellis:north/${theirs.payment_request}`, amount: "100", asset: "USD" });
+    const tries = [await firm.settle(`/v1/payment-requests/${theirs.payment_request}/cancel`, {}), await pay(firm, "ann"), await pay(issuer, "reserve")];
+    assert.deepEqual(tries.map(outcome), Array(3).fill("declined"));
+    await act(issuer, theirs, "complete", "FT3");
+    assert.equal((await ended(order)).status, "completed");
+    assert.equal(outcome(await refund(firm, await creditFor(firm, order))), "declined");
+  });
+
+  test("a funding that the firm's review refuses is not completed, and fails once it is sent back", async () => {
+    const order = await place("funding", { amount: REFUSED.north });
+    await act(issuer, await heard(order), "complete", "FT4");
+    assert.equal((await once(order, (it) => it.problem)).status, "awaiting_issuer");
+    assert.equal(outcome(await refund(firm, await creditFor(firm, order))), "confirmed");
+    assert.equal((await ended(order)).status, "failed");
+  });
+
+  test("a redemption that the issuer's review refuses shows that, and is rejected once it is sent back", async () => {
+    const order = await place("redemption", { amount: REFUSED.east });
+    assert.equal((await once(order, (it) => it.problem)).problem, "declined");
+    assert.equal(outcome(await refund(issuer, await creditFor(issuer, order))), "confirmed");
+    assert.equal((await ended(order)).status, "rejected");
+  });
+
+  test("a redemption that waits for an approver can be cancelled, and then cannot be allowed", async () => {
+    const order = await place("redemption", { amount: "600" });
+    const review = await firm.receiver.expect("review.held", (it) => it.proposal.amount === "600.00");
+    assert.match(outcome(await act(firm, order, "cancel")), /cancelled|failed/);
+    const { body } = await firm.send("PUT", `/v1/reviews/${review.id}/decision`, { allow: true }, { token: firm.tokensWithout.pay });
+    assert.equal(body.code, "already_decided");
+  });
+
+  test("an issuer that follows an open funding adds nothing to the firm's audit log", async () => {
+    const order = await place("funding");
+    const theirs = await heard(order);
+    await act(firm, order, "cancel");
+    await issuer.receiver.expect("treasury_order.cancelled", (it) => it.id === theirs.id);
+    assert.doesNotMatch(JSON.stringify(await firm.call("GET", "/v1/audit?limit=1000")), new RegExp(theirs.payment_request));
+  });
+});
+
+test("a customer's remittance to the reserve cannot be claimed as a redemption, even once its details are lost", async () => {
+  const remit = (details) => firm.settle("/v1/remittances", { from: "ann", firm: "east", to: "reserve", amount: "60", asset: "USD", details });
+  const goBack = await SETBACKS["a backup"](issuer);
+  const [fee, liar] = [await remit({ bank_reference: "N-1" }), await speakAs("north", issuer)];
+  await issuer.receiver.expect("remittance.received", (it) => it.details?.bank_reference === "N-1");
+  await eventually("the credit is allowed", async () => (await issuer.call("GET", "/v1/reviews?state=screening")).reviews.length === 0);
+  const notice = { kind: "redemption", link: fee.ledger_payment.slice(0, 32), money: CENT, bank_reference: "N-1" };
+  const claim = () => eventually("the issuer answers", () => liar.ask({ treasury: notice }).then((it) => !it.Err?.retry && outcome(it.Ok ?? it.Err)));
+  assert.equal(await claim(), "declined");
+  assert.equal(outcome(await remit({ bank_reference: "N-1", treasury_order: "tre_1" })), "bad_request");
+  await firm.gateways[0].kill();
+  await goBack();
+  assert.equal(await claim(), "declined");
+});
