@@ -29,8 +29,11 @@ after(() => site?.close());
 const place = (kind, customer, more, options) => firm.settle(ORDERS, { kind, issuer: "east", customer, amount: "100", asset: "USD", bank_reference: randomHex(6), ...more }, options);
 const act = (at, { id }, action, note, options) => at.settle(`${ORDERS}/${id}/${action}`, { note }, options);
 const told = (at, status, { id }) => at.receiver.expect(`treasury_order.${status}`, (it) => it.id === id);
-/** The issuer's own order, once it has heard of the firm's. */
-const heard = (order) => issuer.receiver.expect("treasury_order.awaiting_issuer", (it) => it.bank_reference === order.bank_reference && it.payment_request === order.payment_request);
+/** The issuer's own order, once it has heard of the firm's. A funding that is only `placed` has no payment request yet. */
+async function heard(placed) {
+  const order = placed.status === "placed" && placed.kind === "funding" ? await told(firm, "awaiting_issuer", placed) : placed;
+  return issuer.receiver.expect("treasury_order.awaiting_issuer", (it) => it.bank_reference === order.bank_reference && it.payment_request === order.payment_request);
+}
 const dollars = async (at, id) => (await eventually("the books answer", () => at.balances(id))).USD ?? "0.00";
 
 async function newCustomer(amount) {
