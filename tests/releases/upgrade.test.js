@@ -3,12 +3,13 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFile, stat, writeFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
 import { TRELLIS } from "../devnet.js";
 import { eventually, run, trellis } from "../gateway/processes.js";
+import { makeItTheirHome } from "./home.js";
 import { assertAnswersOf, awaitUndelivered, editConfig, moveToAccounts, openSavedFirms, prepareUpgrade, start, unpack, upgrade } from "./upgrading.js";
 import { POSTGRES_DUMP, openNetwork, openSite } from "./world.js";
 
@@ -26,13 +27,6 @@ after(() => site?.close());
 const assertSameAnswers = (of, isAsked = () => true) => assertAnswersOf(saved, { network, firms }, (question) => question.firm === of.name && isAsked(question));
 const contents = async ({ database: { location } }) =>
   (await (location.startsWith("postgres") ? run("pg_dump", [location]) : run("sqlite3", [location, ".dump"]))).replace(/^\\(un)?restrict .*/gm, "");
-
-/** Books note where they are kept, and these were saved elsewhere. */
-async function makeItTheirHome({ database }) {
-  if (database.server) return database.execute("UPDATE progress SET home = (SELECT system_identifier || ' ' || 'progress'::regclass::oid FROM pg_control_system())");
-  const { ino, birthtimeNs } = await stat(database.location, { bigint: true });
-  await database.execute(`UPDATE progress SET home = '${ino} ${birthtimeNs}'`);
-}
 
 /** Kills an upgrade `delayMs` after it has logged that `step`, and says whether it came that far. */
 async function killAfter(firm, step, delayMs) {

@@ -53,7 +53,7 @@ enum Command {
         config: PathBuf,
         /// Who it is for
         name: String,
-        /// Some of: read, customers, pay, desk, office, review, issuer, metrics, erase
+        /// Some of: read, customers, pay, desk, office, review, issuer, metrics, erase, treasury
         #[arg(required = true)]
         scopes: Vec<Scope>,
     },
@@ -97,12 +97,7 @@ enum Command {
     /// Post the books again after a restart of the network has given up ledgers, and list what is lost. Stop the gateways first
     Rebuild { config: PathBuf },
     /// Move books from before accounts onto one. Stop the old gateways first. A start does the same, unless the books are in doubt
-    Upgrade {
-        config: PathBuf,
-        /// Say that these are the firm's newest books, although they are of version 0.1.0, are a copy, or have an alarm
-        #[arg(long)]
-        newest_books: bool,
-    },
+    Upgrade(UpgradeArgs),
     /// Pay each customer's whole balance to an address, from CSV with the columns id and address. Exits with 1 if any money is left
     WindUp(wind_up::Args),
     /// Move SQLite books into an empty PostgreSQL database. Stop the gateway first
@@ -111,6 +106,20 @@ enum Command {
         /// A postgres:// URL
         to: String,
     },
+}
+
+#[derive(clap::Args)]
+struct UpgradeArgs {
+    config: PathBuf,
+    /// Say that the firm never had newer books than these, although they are in doubt
+    #[arg(long, group = "word")]
+    newest_books: bool,
+    /// Say that newer books were lost, as when these are from a backup or an image. New idempotency keys then need a prefix
+    #[arg(long, group = "word")]
+    restored_books: bool,
+    /// Say that the old books and all their backups are lost, and begin with none. New idempotency keys then need a prefix
+    #[arg(long, group = "word")]
+    without_books: bool,
 }
 
 #[derive(clap::Args)]
@@ -201,10 +210,7 @@ Restart each gateway with the new certificate, so that it deals with partners un
                 config.display()
             );
         }
-        Some(Command::Upgrade {
-            config,
-            newest_books,
-        }) => upgrade(&config, newest_books)?,
+        Some(Command::Upgrade(args)) => upgrade(&args)?,
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -280,19 +286,24 @@ fn serve(config: &Path, stop_with_stdin: bool) -> Result<ExitCode> {
     })
 }
 
-fn upgrade(path: &Path, newest_books: bool) -> Result<()> {
-    let (config, if_in_doubt) = (
-        Config::load(path)?,
-        if newest_books {
-            IfInDoubt::GoOn
-        } else {
-            IfInDoubt::Refuse
-        },
-    );
+fn upgrade(args: &UpgradeArgs) -> Result<()> {
+    let config = Config::load(&args.config)?;
+    let if_in_doubt = match (args.restored_books, args.newest_books) {
+        (true, _) => IfInDoubt::AssumeLoss,
+        (_, true) => IfInDoubt::GoOn,
+        _ => IfInDoubt::Refuse,
+    };
     start_log();
-    if block_on(async { Ok(trellis_gateway::upgrade_books(&config, if_in_doubt).await?) })? {
+    let is_upgraded = block_on(async {
+        if args.without_books {
+            trellis_gateway::upgrade_without_books(&config).await?;
+            return Ok(true);
+        }
+        Ok(trellis_gateway::upgrade_books(&config, if_in_doubt).await?)
+    })?;
+    if is_upgraded {
         // It loads the base, and puts the command in the audit log.
-        as_operator(path, async |_| Ok(()))?;
+        as_operator(&args.config, async |_| Ok(()))?;
         println!("The books are on the account. Start the gateways.");
     } else {
         println!("That database has no books from before accounts, so nothing was changed.");

@@ -332,6 +332,16 @@ impl Config {
         }
     }
 
+    /// The `last_ledger_file` of a gateway from before accounts, if one has run in this folder.
+    pub(crate) fn old_mark_file(&self) -> Option<PathBuf> {
+        let usual = self.path.with_file_name(default_audit_mark_file());
+        let beside = [&self.audit_mark_file, &usual].into_iter();
+        let beside = beside.filter(|it| it.extension().is_some_and(|it| it == "audit"));
+        beside
+            .map(|it| it.with_extension(""))
+            .find(|it| it.is_file())
+    }
+
     pub(crate) fn screening_url(&self) -> Option<&String> {
         self.compliance.as_ref()?.screening_url.as_ref()
     }

@@ -243,10 +243,16 @@ pub enum SetupError {
     )]
     RulesRemoved,
     #[error(
-        "these books may not be the firm's newest, so they were not upgraded:\n\n  {0}\n\nIf there are no newer ones, run \
-         `trellis gateway upgrade` with --newest-books. See docs/gateway/upgrade.md"
+        "these books may not be the firm's newest, so they were not upgraded:\n\n  {0}\n\nIf there are no newer ones and never were, run \
+         `trellis gateway upgrade` with --newest-books. If newer ones were lost, as when these came from a backup or an image, \
+         run it with --restored-books. See docs/gateway/upgrade.md"
     )]
     BooksInDoubt(String),
+    #[error(
+        "a gateway from before accounts has used this folder, but `database` has none of its books, so no account was opened. \
+         Check that setting. If the books are lost for good, see docs/gateway/upgrade.md"
+    )]
+    OldBooksMissing,
     #[error(transparent)]
     Database(#[from] DatabaseError),
     #[error(transparent)]

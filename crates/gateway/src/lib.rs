@@ -103,6 +103,6 @@ pub use orders::Orders;
 pub use partners::Certificate;
 pub use rebuild::rebuild;
 pub use seeds::Seeds;
-pub use service::{Engine, open_office, serve, upgrade_books, view_account};
+pub use service::{Engine, open_office, serve, upgrade_books, upgrade_without_books, view_account};
 pub use upgrade::IfInDoubt;
 pub use winding_up::{Claimant, PaidOut, WindingUp};

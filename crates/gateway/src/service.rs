@@ -128,6 +128,14 @@ pub async fn upgrade_books(config: &Config, if_in_doubt: IfInDoubt) -> Result<bo
     .await
 }
 
+/// Opens the account of a firm that has lost its books from before accounts, and every backup of them.
+pub async fn upgrade_without_books(config: &Config) -> Result<(), SetupError> {
+    upgrade::refuse_old_books(&Database::new(&config.database)?).await?;
+    let (seeds, nodes) = (Seeds::read(&config.seed_file).await?, connect(config)?);
+    let network = account::Network::reach(config, &nodes).await?;
+    (account::begin_empty(&network, &seeds, Some(account::new_key_prefix())).await).map(drop)
+}
+
 /// Runs until it is dropped. It waits for a database that is down, and for a node if the books are new.
 pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     trellis_net::open_files::raise_limit();

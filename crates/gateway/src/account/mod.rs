@@ -8,6 +8,8 @@ mod network;
 
 use std::time::Duration;
 
+use trellis_books::Text;
+use trellis_books::records::{Carried, Setting};
 use trellis_books::rows::{Head, Link};
 use trellis_client::Client;
 use trellis_ledger::accounts::{self, ACCOUNTS_PROTOCOL, AccountState, Act, Action, Rekeying};
@@ -31,14 +33,43 @@ pub async fn begin(
     nodes: &[Client],
 ) -> Result<Opening, SetupError> {
     let network = Network::reach(config, nodes).await?;
-    let account = find_or_open(&network, seeds, Beginning::Empty).await?;
-    let opening = opening_of(&network, &account).await?;
+    // An empty base is for good, and a slip in `database` must not make one.
+    let key_prefix = had_old_books(config, seeds).then(new_key_prefix);
+    if key_prefix.is_some() {
+        let (survey, tag) = (network.survey().await?, seeds.first().account_tag());
+        (survey.account(config.sponsor(), tag)).ok_or(SetupError::OldBooksMissing)?;
+    }
+    begin_empty(&network, seeds, key_prefix).await
+}
+
+/// The same, even if the firm had books from before accounts. Their keys are then forgotten, so it needs a `key_prefix`.
+pub async fn begin_empty(
+    network: &Network<'_>,
+    seeds: &Seeds,
+    key_prefix: Option<Text>,
+) -> Result<Opening, SetupError> {
+    let account = find_or_open(network, seeds, Beginning::Empty).await?;
+    let opening = opening_of(network, &account).await?;
     if beginning_of(&account) == Beginning::Empty {
-        let mut writer = BaseWriter::new(&network, seeds, &opening);
-        writer.offer(opening.head.last.sequence + 1, vec![first_policy(config)]);
+        let mut items = vec![first_policy(network.config)];
+        items.extend(key_prefix.map(Setting::KeyPrefix).map(Carried::Setting));
+        let mut writer = BaseWriter::new(network, seeds, &opening);
+        writer.offer(opening.head.last.sequence + 1, items);
         writer.finish().await?;
     }
     Ok(opening)
+}
+
+/// Whether an old gateway has run in this folder, or the certificate is one for an upgrade.
+fn had_old_books(config: &Config, seeds: &Seeds) -> bool {
+    let upgrading = Applicant::new(seeds, Beginning::Upgraded, 0);
+    config.old_mark_file().is_some() || Authority::read(config, &upgrading).is_ok()
+}
+
+/// No idempotency key that lost books have answered begins with it.
+pub fn new_key_prefix() -> Text {
+    let prefix = format!("after-{}.", hex::encode(rand::random::<[u8; 12]>()));
+    Text::new(prefix).expect("it is short and plain")
 }
 
 pub async fn find_or_open(

@@ -7,9 +7,15 @@ use serde_json::json;
 
 use super::context::{IfInDoubt, Upgrade};
 use super::tail::Tail;
+use super::witness;
+use crate::account::new_key_prefix;
 use crate::config::{Compliance, Config};
 use crate::database::{Result, Session};
 use crate::error::SetupError;
+
+/// The old program answered no key until this customer had paid itself, so the ledger shows whether there were later books.
+const FUNDED_BEACON: &str = "old_outputs JOIN old_assets USING (asset), old_watch
+    WHERE customer = 'trellis.beacon' AND review IS NULL AND amount + 0 >= least_amount AND witnessed = 1";
 
 pub async fn check_owner(
     session: &mut Session,
@@ -49,7 +55,10 @@ pub async fn settle(
     if config.compliance.is_none() && finds(session, "old_audit").await? {
         return Err(SetupError::RulesRemoved);
     }
-    let losses = losses(session, config, tail).await?;
+    let mut losses = losses(session, tail).await?;
+    if if_in_doubt == IfInDoubt::AssumeLoss {
+        losses.push("An operator says that they were restored.".into());
+    }
     let doubts = [&doubts(session, upgrade).await?[..], &losses].concat();
     if doubts.is_empty() {
         return Ok(());
@@ -62,7 +71,7 @@ pub async fn settle(
         .execute("UPDATE old_progress SET has_consent = 1", vec![])
         .await?;
     if !losses.is_empty() {
-        let prefix = format!("after-{}.", hex::encode(rand::random::<[u8; 12]>()));
+        let prefix = new_key_prefix();
         session
             .execute(
                 "UPDATE old_progress SET has_lost = 1, key_prefix = $1",
@@ -74,25 +83,16 @@ pub async fn settle(
 }
 
 /// Signs that later books have been in use.
-async fn losses(session: &mut Session, config: &Config, tail: &Tail<'_>) -> Result<Vec<String>> {
+async fn losses(session: &mut Session, tail: &Tail<'_>) -> Result<Vec<String>> {
     let mut signs = Vec::from_iter(tail.unknown_spend.map(|(ledger, payment)| {
         format!("Ledger {ledger} has the payment {payment}, which a customer's key signed and these books did not make.")
     }));
-    // The old gateway kept its marks beside that of the audit log.
-    for (ending, behind) in [
-        ("", "old_progress WHERE ledger"),
-        ("decisions", "old_watch WHERE decisions"),
-    ] {
-        let mark = std::fs::read_to_string(config.audit_mark_file.with_extension(ending));
-        let mark: i64 = mark.ok().and_then(|it| it.trim().parse().ok()).unwrap_or(0);
-        if finds(session, &format!("{behind} < {mark}")).await? {
-            signs.push("This gateway has seen later books.".into());
-        }
+    if witness::has_seen_later_books(session, tail.upgrade).await? {
+        signs.push("This gateway has seen later books.".into());
     }
     if finds(session, "old_progress WHERE has_lost = 1").await? {
         signs.push("The books have not been resumed since they were restored.".into());
     }
-    signs.dedup();
     Ok(signs)
 }
 
@@ -108,6 +108,9 @@ async fn doubts(session: &mut Session, upgrade: &Upgrade<'_>) -> Result<Vec<Stri
     let (home,): (Option<String>,) = session.one("SELECT home FROM old_progress", vec![]).await?;
     if home.is_some() && home != Some(identity(session, upgrade.network.config).await?) {
         signs.push("The books are a copy, or a restored backup.".into());
+    }
+    if witness::find(upgrade).is_none() && !finds(session, FUNDED_BEACON).await? {
+        signs.push("The old gateway has not run here since this machine started, and had no funded beacon. So nothing would show a restore from an image.".into());
     }
     if brings_back_a_grant(session, upgrade).await? {
         signs.push(

@@ -25,7 +25,7 @@ const RECEIVED: &str = "SELECT paid.*, particulars,
     (SELECT MAX(review) FROM old_entries AS it WHERE (it.customer, it.ledger, it.reference, it.firm) = (paid.customer, paid.ledger, paid.reference, paid.firm)) AS review
     FROM old_announcements AS paid LEFT JOIN old_particulars USING (reference) WHERE ledger IS NOT NULL";
 /// The old program counted them toward limits only as it resumed.
-const UNKNOWN_SPENDS: &str = "SELECT customer, asset, amount, close_time_ms, reference,
+const UNKNOWN_SPENDS: &str = "SELECT ledger_payment, customer, asset, amount, close_time_ms, reference,
     COALESCE(ledger > (SELECT doubted_ledger FROM old_progress), false) AS is_uncounted FROM old_entries WHERE kind = 'unknown_spend'";
 /// Restored books entered a refund as a deposit. Anyone can copy its reference, so the money must fit too.
 const RETURNED: &str = "SELECT paid.id FROM old_entries AS back
@@ -352,7 +352,9 @@ impl<'a> Export<'a> {
             .entries
             .iter()
             .filter(|it| it.kind == EntryKind::UnknownSpend);
-        let known = all::<rows::UnknownSpend>(session, UNKNOWN_SPENDS).await?;
+        let mut known = all::<rows::UnknownSpend>(session, UNKNOWN_SPENDS).await?;
+        let false_spends = &tail.rereading.false_spends;
+        known.retain(|it| !false_spends.contains(&(it.ledger_payment, it.customer.clone())));
         for it in known.into_iter().chain(added.map(Into::into)) {
             if let Some(Ok(returned)) = it.reference.get(32..).map(id) {
                 self.items.push(Carried::Claim(Claim::RefundSent(returned)));

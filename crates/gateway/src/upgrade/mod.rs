@@ -3,7 +3,8 @@
 //! | Step | module | If the gateway dies after it |
 //! | --- | --- | --- |
 //! | Open the account | | The old program still runs |
-//! | Set the old tables aside, unless the books may be a backup | `schema`, `doubts` | No old program runs, and the tables never change again |
+//! | Check the books against the ledgers, and build a base for a trial | `rereading`, `doubts`, `witness` | The old program still runs |
+//! | Set the old tables aside | `schema` | No old program runs, and the tables never change again |
 //! | Follow the ledgers that the books lack, and sweep | `tail`, `sweeping` | That was only in memory, and is done again |
 //! | Write the base | `export` | The next start finds it, or writes another |
 //! | Convert history, and drop the old tables | `history` | The books load the base like any empty ones |
@@ -17,12 +18,15 @@ mod events;
 mod export;
 mod history;
 mod losses;
+mod rereading;
 mod reviews;
 mod rows;
 mod schema;
 mod sweeping;
 mod tail;
+mod witness;
 
+use trellis_books::records::Carried;
 use trellis_client::Client;
 
 pub use self::context::IfInDoubt;
@@ -33,7 +37,7 @@ use self::tail::Tail;
 use crate::account::{self, BaseWriter, Beginning, Network};
 use crate::clock::now_ms;
 use crate::config::Config;
-use crate::database::Database;
+use crate::database::{Database, Session};
 use crate::error::SetupError;
 use crate::seeds::Seeds;
 
@@ -69,7 +73,10 @@ pub async fn run(
         ));
     }
     let opening = account::opening_of(&network, &account).await?;
+    let accounts = network.survey().await?.accounts.into_iter();
+    let openings = accounts.map(|it| it.profile.opened_after.0);
     let upgrade = Upgrade {
+        before_accounts: openings.fold(opening.head.last.sequence, u64::min),
         network,
         database,
         seeds,
@@ -96,19 +103,10 @@ impl Upgrade<'_> {
         doubts::check_owner(&mut session, self).await?;
         let mut tail = Tail::load(&mut session, self).await?;
         if found.is_none() {
-            loop {
-                while tail.close_time_ms < self.began_ms
-                    || tail.ledger <= self.opening.head.last.sequence
-                {
-                    tail.advance().await?;
-                }
-                doubts::settle(&mut session, self, &tail, if_in_doubt).await?;
-                if tail.has_lost == Losses::read(&mut session).await?.are_any {
-                    break;
-                }
-                // The credits that it has passed need reviews after all.
-                tail = Tail::load(&mut session, self).await?;
-            }
+            tail.catch_up().await?;
+            // A row that cannot be carried must stop the upgrade while the old program still runs.
+            self.build_base(&mut session, &mut tail, if_in_doubt)
+                .await?;
         }
         session.commit().await?;
         tracing::info!("the old tables are set aside");
@@ -127,9 +125,7 @@ impl Upgrade<'_> {
         if tail.ledger > base.ledger {
             tail = Tail::load(&mut session, self).await?;
         }
-        while tail.ledger < base.ledger {
-            tail.advance().await?;
-        }
+        tail.advance_to(base.ledger).await?;
         // Not before, since an old gateway that still runs would write to those new tables that have old names.
         session.migrate().await?;
         history::convert(&mut session, &tail, base.ledger).await?;
@@ -137,19 +133,35 @@ impl Upgrade<'_> {
         Ok(session.commit().await?)
     }
 
-    async fn sweep_and_offer(
-        &self,
-        tail: &mut Tail<'_>,
+    async fn sweep_and_offer<'a>(
+        &'a self,
+        tail: &mut Tail<'a>,
         writer: &mut BaseWriter<'_>,
         if_in_doubt: IfInDoubt,
     ) -> Result<(), SetupError> {
         sweeping::sweep_all(tail, if_in_doubt).await?;
         tracing::info!(ledger = tail.ledger, "the customers' outputs are swept");
         let mut session = schema::lock(self.database).await?;
-        doubts::settle(&mut session, self, tail, if_in_doubt).await?;
-        let items = Export::read(&mut session, tail).await?.items;
+        let items = self.build_base(&mut session, tail, if_in_doubt).await?;
         session.commit().await?;
         writer.offer(tail.ledger, items);
         Ok(())
+    }
+
+    /// The books as the tail's ledger left them, unless they are in doubt.
+    async fn build_base<'a>(
+        &'a self,
+        session: &mut Session,
+        tail: &mut Tail<'a>,
+        if_in_doubt: IfInDoubt,
+    ) -> Result<Vec<Carried>, SetupError> {
+        doubts::settle(session, self, tail, if_in_doubt).await?;
+        if tail.has_lost != Losses::read(session).await?.are_any {
+            // The credits that it has passed need reviews after all.
+            let ledger = tail.ledger;
+            *tail = Tail::load(session, self).await?;
+            tail.advance_to(ledger).await?;
+        }
+        Ok(Export::read(session, tail).await?.items)
     }
 }

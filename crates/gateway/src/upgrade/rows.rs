@@ -148,6 +148,8 @@ pub struct Entry {
 
 #[derive(sqlx::FromRow)]
 pub struct UnknownSpend {
+    #[sqlx(try_from = "Cell")]
+    pub ledger_payment: Hash,
     pub customer: String,
     #[sqlx(try_from = "Cell")]
     pub asset: AssetId,
@@ -162,6 +164,7 @@ pub struct UnknownSpend {
 impl From<&Entry> for UnknownSpend {
     fn from(entry: &Entry) -> UnknownSpend {
         UnknownSpend {
+            ledger_payment: entry.ledger_payment,
             customer: entry.customer.clone(),
             asset: entry.asset,
             amount: entry.amount,

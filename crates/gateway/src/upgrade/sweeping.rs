@@ -53,7 +53,7 @@ pub async fn sweep_all(tail: &mut Tail<'_>, if_in_doubt: IfInDoubt) -> Result<()
         }
         // Books of version 0.1.0 know of no freeze from before they began. Such outputs stay deposits.
         let is_stuck =
-            if_in_doubt == IfInDoubt::GoOn && tail.close_time_ms > progress.1 + 2 * lifetime_ms;
+            if_in_doubt != IfInDoubt::Refuse && tail.close_time_ms > progress.1 + 2 * lifetime_ms;
         let is_awaited = !tail.pending.is_empty()
             || (!tail.unpaid.is_empty() && tail.close_time_ms <= sweeping.deadline_ms);
         if !is_awaited && (is_stuck || sweeping.left(tail).next().is_none()) {

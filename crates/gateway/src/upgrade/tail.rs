@@ -1,12 +1,14 @@
 //! What the ledgers after the old books' last do to them, by the old rules. It is all in memory.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::Range;
 
 use trellis_client::api::Address;
-use trellis_ledger::{AssetId, Hash, PaymentView, PublicKey};
+use trellis_ledger::{AssetId, Freeze, Hash, PaymentView, PublicKey};
 
 use super::context::Upgrade;
 use super::losses::Losses;
+use super::rereading::Rereading;
 use super::rows::{
     self, Amount, Announcement, Entry, Event, Holder, Output, Payment, Pending, all, unexpected,
 };
@@ -35,6 +37,7 @@ pub struct Tail<'a> {
     posted: (u64, Option<String>),
     /// The bulk deposits up to there that they had yet to credit.
     deferred: HashSet<String>,
+    pub(super) rereading: Rereading,
     rulebook: Hash,
     pub assets: Assets,
     pub ledger: u64,
@@ -72,12 +75,21 @@ pub struct Added {
 
 /// A payment that the ledger in hand has applied.
 #[derive(Clone, Copy)]
-struct Applied<'a> {
-    id: Hash,
-    payment: PaymentView<'a>,
-    place: u32,
-    first_output: u64,
+pub struct Applied<'a> {
+    pub id: Hash,
+    pub payment: PaymentView<'a>,
+    pub place: u32,
+    pub first_output: u64,
 }
+
+impl Applied<'_> {
+    pub fn outputs(&self) -> Range<u64> {
+        self.first_output..self.first_output + self.payment.outputs().len() as u64
+    }
+}
+
+/// What a payment does to each customer's balance of each asset.
+type Nets = BTreeMap<(String, AssetId), i128>;
 
 impl<'a> Tail<'a> {
     pub(super) async fn load(
@@ -93,7 +105,8 @@ impl<'a> Tail<'a> {
         let ledger = deferred
             .iter()
             .fold(last, |least, it| least.min(it.1 - 1))
-            .unsigned_abs();
+            .unsigned_abs()
+            .min(upgrade.before_accounts);
         let (changed, map): (i64, String) = session
             .one("SELECT ledger, map FROM old_trust", vec![])
             .await?;
@@ -117,6 +130,7 @@ impl<'a> Tail<'a> {
             upgrade,
             posted: (last.unsigned_abs(), hash),
             deferred: deferred.into_iter().map(|(id, _)| id).collect(),
+            rereading: Rereading::load(session, upgrade.before_accounts).await?,
             rulebook: network.genesis.rulebook().hash(),
             assets: Assets::new(all(session, "SELECT * FROM old_assets ORDER BY asset").await?),
             ledger,
@@ -146,6 +160,23 @@ impl<'a> Tail<'a> {
         })
     }
 
+    pub async fn advance_to(&mut self, ledger: u64) -> Result<(), SetupError> {
+        while self.ledger < ledger {
+            self.advance().await?;
+        }
+        Ok(())
+    }
+
+    /// Until it has all that the old books had, the account's opening, and a ledger that closed since the upgrade began.
+    pub async fn catch_up(&mut self) -> Result<(), SetupError> {
+        let opened = self.upgrade.opening.head.last.sequence + 1;
+        self.advance_to(opened.max(self.posted.0)).await?;
+        while self.close_time_ms < self.upgrade.began_ms {
+            self.advance().await?;
+        }
+        Ok(())
+    }
+
     /// Waits for the next ledger, and takes it.
     pub async fn advance(&mut self) -> Result<(), SetupError> {
         let (ledger, network) = (self.ledgers.next().await, &self.upgrade.network);
@@ -161,19 +192,31 @@ impl<'a> Tail<'a> {
             }
         }
         (self.ledger, self.close_time_ms) = (header.sequence, header.close_time_ms);
-        for (place, (payment, first_output)) in (0..).zip(ledger.applied()) {
-            let id = payment.id(&network.config.network);
-            if self.ledger > last {
-                self.take_freezes(id, payment);
+        let leaves = (0..).zip(ledger.applied());
+        let leaves = leaves.map(|(place, (payment, first_output))| Applied {
+            id: payment.id(&network.config.network),
+            payment,
+            place,
+            first_output,
+        });
+        if self.ledger > last {
+            for leaf in leaves {
+                for (place, order) in leaf.payment.freezes().into_iter().enumerate() {
+                    self.take_freeze(leaf.id, place, order);
+                }
+                self.take(leaf)?;
             }
-            if self.ledger > last || self.deferred.contains(&id.to_string()) {
-                self.take(Applied {
-                    id,
-                    payment,
-                    place,
-                    first_output,
-                })?;
+        } else if self.ledger > self.upgrade.before_accounts {
+            self.reread(&ledger, &Vec::from_iter(leaves))?;
+        } else {
+            for leaf in leaves {
+                if self.deferred.contains(&leaf.id.to_string()) {
+                    self.take(leaf)?;
+                }
             }
+        }
+        if self.ledger == last {
+            self.end_rereading();
         }
         self.expire();
         Ok(())
@@ -201,17 +244,21 @@ impl<'a> Tail<'a> {
         self.added.payments.push(payment);
     }
 
-    fn take_freezes(&mut self, id: Hash, payment: PaymentView) {
-        for (place, order) in payment.freezes().into_iter().enumerate() {
-            match order.frozen {
-                true => self.frozen.insert((order.asset, order.owner)),
-                false => self.frozen.remove(&(order.asset, order.owner)),
-            };
-            self.report_freeze(id, place, order);
-        }
+    pub(super) fn take_freeze(&mut self, payment: Hash, place: usize, order: Freeze) {
+        match order.frozen {
+            true => self.frozen.insert((order.asset, order.owner)),
+            false => self.frozen.remove(&(order.asset, order.owner)),
+        };
+        self.report_freeze(payment, place, order);
     }
 
-    fn take(&mut self, applied: Applied) -> database::Result<()> {
+    /// The customers among them.
+    pub(super) fn signers_of(&self, payment: PaymentView) -> Vec<String> {
+        let holders = payment.signers().filter_map(|key| self.holders.get(&key));
+        holders.map(|it| it.id.clone()).collect()
+    }
+
+    pub(super) fn take(&mut self, applied: Applied) -> database::Result<()> {
         let payment = applied.payment;
         let spent = Vec::from_iter(
             payment
@@ -222,24 +269,33 @@ impl<'a> Tail<'a> {
             .extend(spent.iter().filter_map(|it| it.held_by.clone()));
         let mut nets = self.add_outputs(applied, &spent);
         let own = self.pending.remove(&applied.id).unwrap_or_default();
-        let signers = Vec::from_iter(
-            payment
-                .signers()
-                .filter_map(|key| Some(self.holders.get(&key)?.id.clone())),
-        );
         if self.is_sweep(payment, &nets) && own.is_empty() {
             for (whose, net) in nets {
                 *self.swept.entry(whose).or_default() += net.unsigned_abs() as u64;
             }
             return Ok(());
-        } else if own.is_empty() && !signers.is_empty() {
+        } else if own.is_empty() && !self.signers_of(payment).is_empty() {
             self.unknown_spend.get_or_insert((self.ledger, applied.id));
         }
         for review in spent.iter().filter_map(|it| it.review.as_ref()) {
             self.locked.remove(review);
         }
-        let entered = self.added.entries.len();
         nets.retain(|_, amount| *amount != 0);
+        self.enter_all(applied, nets, &own)?;
+        own.into_iter()
+            .for_each(|it| self.settle(it.payment, PaymentStatus::Confirmed));
+        Ok(())
+    }
+
+    /// `own` are the pending payments that it is.
+    pub(super) fn enter_all(
+        &mut self,
+        applied: Applied,
+        nets: Nets,
+        own: &[Pending],
+    ) -> database::Result<()> {
+        let (payment, entered) = (applied.payment, self.added.entries.len());
+        let signers = self.signers_of(payment);
         for ((customer, asset), amount) in nets {
             let own = own
                 .iter()
@@ -249,6 +305,7 @@ impl<'a> Tail<'a> {
             let first_signer = payment
                 .signers()
                 .next()
+                .or_else(|| Some(payment.transfer()?.initiator))
                 .filter(|_| amount > 0)
                 .map(|it| it.address());
             let (kind, counterparty) = match (own, payer) {
@@ -274,14 +331,11 @@ impl<'a> Tail<'a> {
             };
             self.enter(applied, entry);
         }
-        self.mark_reviewed(applied.first_output, entered);
-        own.into_iter()
-            .for_each(|it| self.settle(it.payment, PaymentStatus::Confirmed));
+        self.mark_reviewed(applied.outputs(), entered);
         Ok(())
     }
 
-    /// Returns what the payment does to each customer's balance of each asset.
-    fn add_outputs(
+    pub(super) fn add_outputs(
         &mut self,
         Applied {
             payment,
@@ -289,7 +343,7 @@ impl<'a> Tail<'a> {
             ..
         }: Applied,
         spent: &[Output],
-    ) -> BTreeMap<(String, AssetId), i128> {
+    ) -> Nets {
         let mut nets = BTreeMap::new();
         let mut count = |it: &Output, sign: i128| {
             let customer = self.holders[&it.address.0].id.clone();
@@ -339,12 +393,12 @@ impl<'a> Tail<'a> {
     }
 
     /// Gives the newest payment's outputs the reviews of its entries.
-    fn mark_reviewed(&mut self, first_output: u64, first_entry: usize) {
+    fn mark_reviewed(&mut self, outputs: Range<u64>, first_entry: usize) {
         let entries = self.added.entries[first_entry..].iter();
         let reviews = HashMap::<_, _>::from_iter(
             entries.filter_map(|it| Some(((&it.customer, it.asset), it.review.as_ref()?))),
         );
-        for (_, output) in self.outputs.range_mut(first_output..) {
+        for (_, output) in self.outputs.range_mut(outputs) {
             let whose = (&self.holders[&output.address.0].id, output.money.asset);
             output.review = reviews.get(&whose).map(|id| id.to_string());
         }
