@@ -1,4 +1,5 @@
 need_node
+need sqlite3 sqlite3
 node_modules tests
 lane operating
 build

@@ -1,14 +1,14 @@
 // An old gateway notes where its books are kept, and leaves a witness in its machine's memory. Saved releases come from elsewhere.
 
-import { createHmac } from "node:crypto";
 import { copyFile, readFile, realpath, stat } from "node:fs/promises";
 import { join } from "node:path";
 
 import { blake3 } from "@noble/hashes/blake3.js";
 
-const HARDENED = 2 ** 31;
-/** The SLIP-10 path of the secret behind a gateway's tags. */
-const TAG_PATH = [5_526_092, 2];
+import { secretAt } from "../gateway/key_paths.js";
+
+/** The step to the secret behind a gateway's tags. */
+const TAGS = 2;
 
 function withLength(bytes) {
   const length = Buffer.alloc(4);
@@ -17,11 +17,8 @@ function withLength(bytes) {
 }
 
 async function witnessName({ dir, network }) {
-  const hmac = (key, ...parts) => createHmac("sha512", key).update(Buffer.concat(parts)).digest();
-  let key = hmac("ed25519 seed", Buffer.from((await readFile(join(dir, "seed.key"), "utf8")).trim(), "hex"));
-  for (const step of TAG_PATH) key = hmac(key.subarray(32), Buffer.alloc(1), key.subarray(0, 32), Buffer.from((HARDENED + step).toString(16), "hex"));
   const subject = [Buffer.from(network.hash, "hex"), await readFile("/proc/sys/kernel/random/boot_id"), Buffer.from(await realpath(join(dir, "last-ledger")))];
-  const message = Buffer.concat([key.subarray(0, 32), withLength(Buffer.from("witness")), withLength(Buffer.concat(subject))]);
+  const message = Buffer.concat([await secretAt({ dir }, TAGS), withLength(Buffer.from("witness")), withLength(Buffer.concat(subject))]);
   return `trellis-witness_${Buffer.from(blake3(message, { key: Buffer.from("trellis/gateway-tag".padEnd(32, "\0")) })).toString("hex", 0, 16)}`;
 }
 

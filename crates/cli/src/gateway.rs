@@ -190,7 +190,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Some(Command::SignMotion(args)) => {
             in_office(&args.config, async |it| motion::sign(it, &args).await)?
         }
-        Some(Command::Rebuild { config }) => block_on(rebuild::run(&Config::load(&config)?))?,
+        Some(Command::Rebuild { config }) => block_on(async {
+            let operator =
+                trellis_gateway::rebuild(&Config::load(&config)?, rebuild::print).await?;
+            announce_command(&operator.office).await
+        })?,
         Some(Command::Rotate { config }) => {
             let seed = as_operator(&config, async |it| Ok(it.rotate().await?))?;
             println!(

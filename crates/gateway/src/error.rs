@@ -253,6 +253,20 @@ pub enum SetupError {
          Check that setting. If the books are lost for good, see docs/gateway/upgrade.md"
     )]
     OldBooksMissing,
+    #[error(
+        "the books are as they were, since they could not be rebuilt: {0}. Check that `nodes` are up and have every ledger since \
+         the account's opening, and that each restart's file is installed in the gateway's folder"
+    )]
+    NotRebuilt(String),
+    #[error(
+        "the network has given up the upgrade to an account, so the books are as they were. Restore the backup from before \
+         the upgrade, and see docs/gateway/upgrade.md"
+    )]
+    BaseGivenUp,
+    #[error(
+        "a rebuild of these books has not ended; if none is running, run `trellis gateway rebuild` again"
+    )]
+    RebuildUnfinished,
     #[error(transparent)]
     Database(#[from] DatabaseError),
     #[error(transparent)]
@@ -286,7 +300,7 @@ impl SetupError {
     pub fn may_retry(&self) -> bool {
         match self {
             SetupError::Database(error) => error.may_pass(),
-            SetupError::Unaudited => true,
+            SetupError::Unaudited | SetupError::RebuildUnfinished => true,
             SetupError::Node(error) => error.may_retry(),
             _ => false,
         }

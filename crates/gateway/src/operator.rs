@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use tokio::time::{Instant, sleep, timeout};
 use trellis_books::records::Setting;
 use trellis_books::{Authority, Change, Request};
@@ -20,17 +19,16 @@ use crate::office::Office;
 use crate::orders::Orders;
 use crate::rotation::Rotation;
 use crate::service::Engine;
-use crate::submitter::Submitter;
-use crate::sweeper::Sweeper;
+use crate::sweeper::OlderOutputs;
 
 /// A command gives up if the books get no ledger for this long, beyond the network's own gap between ledgers.
-const PATIENCE: Duration = Duration::from_secs(30);
-const SWEPT_AT_ONCE: usize = 256;
+pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(20);
 
 pub struct Operator {
     config: Config,
     pub(crate) engine: Engine,
+    older: OlderOutputs,
     pub office: Office,
 }
 
@@ -50,6 +48,7 @@ impl Operator {
         Ok(Operator {
             config: config.clone(),
             office: Office::new(books.clone(), Nodes::new(engine.nodes.clone())?),
+            older: engine.older_outputs()?,
             engine,
         })
     }
@@ -64,23 +63,12 @@ impl Operator {
 
     /// Credits what reached these customers' addresses before the books had them. One that fails holds up no other.
     pub async fn sweep(&self, customers: impl Iterator<Item = &str>) -> Reply<()> {
-        let Engine { books, nodes, .. } = &self.engine;
-        let sweeper = Sweeper {
-            books: books.clone(),
-            submitter: Submitter::new(nodes),
-        };
-        let empty = async |id| {
-            sweeper
-                .empty_addresses(id_or_phone(id)?, &self.office.nodes)
-                .await
-        };
-        let emptied = futures_util::stream::iter(customers).map(empty);
-        let ledgers: Vec<_> = emptied.buffer_unordered(SWEPT_AT_ONCE).collect().await;
-        let last = Reply::<Vec<u64>>::from_iter(ledgers)?.into_iter().max();
-        let mut postings = books.postings();
+        let customers = Reply::from_iter(customers.map(id_or_phone))?;
+        let last = self.older.sweep(customers).await?;
+        let mut postings = self.engine.books.postings();
         let _ = timeout(
             PATIENCE,
-            postings.wait_for(|head| Some(head.last.sequence) >= last),
+            postings.wait_for(|head| head.last.sequence >= last),
         )
         .await;
         Ok(())

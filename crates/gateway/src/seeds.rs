@@ -122,6 +122,13 @@ impl Seeds {
         Vec::from_iter(self.known.read().iter().map(|it| it.account().clone()))
     }
 
+    /// That of the seed with this key for the account.
+    pub fn number_of(&self, key: &PublicKey) -> Option<u32> {
+        let known = self.known.read();
+        let found = known.iter().position(|it| it.account().view.signer == *key);
+        found.map(|it| it as u32)
+    }
+
     /// `None` if this process has not read that seed yet.
     pub fn key(&self, seed: u32, customer: &str) -> Option<SecretKey> {
         let keys = self.known.read().get(seed as usize)?.clone();

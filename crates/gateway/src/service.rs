@@ -37,7 +37,7 @@ use crate::reviewer::Reviewer;
 use crate::rotation::Rotation;
 use crate::seeds::Seeds;
 use crate::submitter::Submitter;
-use crate::sweeper::Sweeper;
+use crate::sweeper::{OlderOutputs, Sweeper};
 use crate::treasury::Treasury;
 use crate::upgrade::{self, IfInDoubt};
 use crate::webhooks::{Webhooks, pass_over_events, record_deliveries};
@@ -49,6 +49,7 @@ pub struct Engine {
     pub intake: Intake,
     pub nodes: Vec<Client>,
     pub(crate) policy: InForce,
+    sweeper: Sweeper,
     pub metrics: Arc<Metrics>,
     pub tasks: JoinSet<Infallible>,
 }
@@ -76,14 +77,23 @@ impl Engine {
         tasks.spawn(books.clone().watch_saver());
         tasks.spawn(follower.run(nodes.clone()));
         tasks.spawn(sweeper.clone().run_for_genesis(nodes.clone()));
-        tasks.spawn(sweeper.run());
+        tasks.spawn(sweeper.clone().run());
         Ok(Engine {
+            sweeper,
             policy: InForce::new(books.clone(), config),
             books,
             intake,
             nodes,
             metrics,
             tasks,
+        })
+    }
+
+    pub(crate) fn older_outputs(&self) -> Result<OlderOutputs, SetupError> {
+        Ok(OlderOutputs {
+            sweeper: self.sweeper.clone(),
+            intake: self.intake.clone(),
+            nodes: Nodes::new(self.nodes.clone())?,
         })
     }
 }
@@ -180,6 +190,10 @@ async fn start_patiently(config: &Config) -> Result<(Engine, Certificates), Setu
 
 /// Adds the ports, and all else that a command does not run, to the engine's tasks.
 async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificates, SetupError> {
+    if engine.books.is_being_rebuilt().await? {
+        return Err(SetupError::RebuildUnfinished);
+    }
+    let older = engine.older_outputs()?;
     let Engine {
         books,
         intake,
@@ -187,6 +201,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         metrics,
         policy,
         tasks,
+        ..
     } = engine;
     let audited = books.audit("gateway", "started", &config.audited()).await;
     audited.map_err(|_| SetupError::Unaudited)?;
@@ -257,6 +272,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
     tasks.spawn(reviewer.run());
     tasks.spawn(books.clone().finish_erasures());
     tasks.spawn(end_expired(books.clone(), intake.clone()));
+    tasks.spawn(older.sweep_lost_addresses());
     tasks.spawn(Rotation::new(config, books, intake, nodes).run());
     let payouts = Payouts::new(
         books.clone(),

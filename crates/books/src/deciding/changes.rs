@@ -4,8 +4,10 @@ use super::draft::{Decided, Draft, Item, stop_if};
 use super::gate;
 use super::request::{Change, Decision};
 use super::reserved::Subject;
-use crate::records::{Chunk, Reason, Record, Referral, Review, ReviewState, SettingName, Verdict};
-use crate::rows::Stage;
+use crate::records::{
+    Chunk, Profile, Reason, Record, Referral, Review, ReviewState, SettingName, Verdict,
+};
+use crate::rows::{Address, Stage};
 
 pub fn base(draft: &mut Draft, chunk: &Chunk) -> Decided {
     let seen = draft.books.tables.chunks.get(&(chunk.base, chunk.index));
@@ -59,6 +61,23 @@ pub fn verdict(draft: &mut Draft, verdict: &Verdict) -> Decided {
     draft.push(Item::new(Record::Verdict(verdict.clone()), subject))
 }
 
+/// Only a profile gives a customer an address. So it gets one with that address, and at once its present one again.
+fn add_address(draft: &mut Draft, new: &Address) -> Decided {
+    let customer = draft.books.tables.customers.get(&new.customer);
+    let present = (customer.map(|it| it.profile.clone()))
+        .ok_or(Decision::Declined(Reason::UnknownCustomer))?;
+    let passing = Profile {
+        address: new.address,
+        seed: new.seed,
+        ..present.clone()
+    };
+    let subject = Subject::Customer(new.customer.clone());
+    draft.push_pair(
+        Record::Customer(passing),
+        Item::new(Record::Customer(present), subject),
+    )
+}
+
 /// It is recorded even if the row already says so, since these books may be behind. It cannot undo anything then, so it does
 /// not matter when the row was changed.
 pub fn change(draft: &mut Draft, change: &Change, since: u64) -> Decided {
@@ -72,6 +91,7 @@ pub fn change(draft: &mut Draft, change: &Change, since: u64) -> Decided {
             ),
             (tables.customers.get(&profile.id)).map(|it| (it.changed, it.profile == *profile)),
         ),
+        Change::OtherAddress(address) => return add_address(draft, address),
         Change::Controls(new) => (
             Item::new(
                 Record::Controls(new.clone()),

@@ -174,6 +174,15 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
+    /// Both are in one append or neither is, so nobody sees the books between them.
+    pub fn push_pair(&mut self, first: Record, second: Item) -> Decided {
+        let (place, bytes) = (self.records.len(), padded_length(&first) + 1);
+        self.bytes += bytes;
+        self.push(second).inspect_err(|_| self.bytes -= bytes)?;
+        self.records.insert(place, first);
+        Ok(())
+    }
+
     pub fn push_refusal(&mut self, mut refusal: Refusal, payer: &Text) -> Decided {
         self.await_the_present()?;
         let (key, customers) = (refusal.key.id, &mut self.books.tables.customers);

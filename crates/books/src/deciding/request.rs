@@ -110,6 +110,8 @@ pub enum Change {
         /// Whether it may be one that a customer whose details were lost could have.
         may_take_phone: bool,
     },
+    /// One that is to be credited to its customer, whose profile stays as it is. Its `serial` does not count.
+    OtherAddress(crate::rows::Address),
     Controls(Controls),
     Erasure(Text),
     Setting(Setting),

@@ -1,29 +1,19 @@
 //! `trellis gateway rebuild`.
 
-use anyhow::Result;
-use serde_json::json;
 use trellis_gateway::Lost;
-use trellis_gateway::config::Config;
 
-pub async fn run(config: &Config) -> Result<()> {
-    let print = |Lost { answers, customers }| {
-        for it in &answers {
-            println!(
-                "{}",
-                json!({ "ledger": it.changed, "payment": format!("pay_{}", it.id), "answer": it.answer })
-            );
-        }
-        for it in &customers {
-            println!(
-                "{}",
-                json!({ "ledger": it.changed, "customer": it.profile, "controls": it.controls })
-            );
-        }
+pub fn print(Lost { lines, unsaved }: &Lost) {
+    for line in lines {
+        println!("{line}");
+    }
+    eprintln!(
+        "The books are rebuilt. {} things that they said are no longer so, and each has a line above.",
+        lines.len()
+    );
+    if let Some((first, last)) = unsaved.clone().map(|it| it.into_inner()) {
         eprintln!(
-            "The books are rebuilt. {} answers and {} customers are no longer as they were.",
-            answers.len(),
-            customers.len()
+            "A gateway answered from ledgers {first} to {last}, and never saved them. If the network has given those up, \
+             no line tells of them, so send again each request that was confirmed in one."
         );
-    };
-    Ok(trellis_gateway::rebuild(config, print).await?)
+    }
 }

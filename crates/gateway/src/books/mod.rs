@@ -17,6 +17,7 @@ mod details;
 mod entries;
 mod erasures;
 mod flights;
+mod former;
 mod history;
 mod incoming;
 mod intents;
@@ -61,6 +62,7 @@ use self::audit_chain::AuditLog;
 pub use self::customers::{Known, show_customer};
 use self::details::Details;
 pub use self::details::{Contact, DetailsRow};
+pub use self::former::Lost;
 pub use self::incoming::{IncomingFilter, IncomingPage};
 pub use self::intents::{HoldFilter, HoldPage, RequestToPayFilter, RequestToPayPage};
 pub use self::loading::read_head;
@@ -70,7 +72,6 @@ use self::memory::{Progress, Proven, Sieve};
 pub use self::news::Happenings;
 pub use self::opening::{Opening, Owner, setup_transaction};
 pub use self::payments::payee_in;
-pub use self::rebuilding::Lost;
 pub use self::refusals::{RefusalFilter, RefusalPage};
 pub use self::remittances::{
     Asker, Described, Disclosure, Draw, Inquiries, Inquiry, Offered, Offers, Price, Ration, Recall,

@@ -8,6 +8,7 @@ use trellis_books::records::Answer;
 use trellis_books::rows::{Answered, Payout, PayoutPart, PayoutStatus};
 
 use super::Books;
+use super::former::NOT_REBUILDING;
 use super::paging::{Conditions, end_page};
 use super::tables::{Stored, decode, find};
 use crate::clock::now_ms;
@@ -141,7 +142,9 @@ impl Books {
 
     /// The oldest of those that a gateway has work to do for.
     pub async fn busy_payouts(&self, most: u64) -> Result<Vec<Payout>> {
-        let sql = "SELECT body FROM posted_payouts WHERE is_busy = 1 ORDER BY created_ms LIMIT $1";
+        let sql = &format!(
+            "SELECT body FROM posted_payouts WHERE is_busy = 1 AND {NOT_REBUILDING} ORDER BY created_ms LIMIT $1"
+        );
         let bodies: Vec<(String,)> = self
             .database
             .read()

@@ -1,19 +1,13 @@
 //! Starting the books over from the account's opening.
 
 use trellis_books::DAY_MS;
-use trellis_books::rows::{Answered, BaseSeen, Customer, Head};
+use trellis_books::rows::{BaseSeen, Head};
 
 use super::opening::{found, migrate};
 use super::saving::lock_head;
 use super::tables::{self, Stored, decode};
 use super::{Books, Opening, Trust};
 use crate::database::{Result, Session};
-
-/// What the books said before they were rebuilt, and say no longer.
-pub struct Lost {
-    pub answers: Vec<Answered>,
-    pub customers: Vec<Customer>,
-}
 
 impl Books {
     /// For a database that has been emptied under a running gateway.
@@ -25,7 +19,7 @@ impl Books {
     }
 
     /// Forgets all that follows from ledgers. Personal details, the audit log and history from before the base stay.
-    pub(crate) async fn start_over(&self) -> Result<()> {
+    pub(crate) async fn start_over(&self, opening: &Opening, has_forked: bool) -> Result<()> {
         let mut session = self.database.transaction().await?.unhurried();
         let head = lock_head(&mut session).await?;
         let mut base_ledger = i64::MAX.unsigned_abs();
@@ -39,14 +33,10 @@ impl Books {
             trellis_books::rows::Stage::Live => head.carried_ms.map_or(0, |it| it / DAY_MS + 1),
             _ => i64::MAX.unsigned_abs(),
         };
-        let keep = |table| {
-            format!(
-                "INSERT INTO former_rows SELECT '{table}', id, body FROM {table} WHERE true ON CONFLICT DO NOTHING"
-            )
-        };
+        if has_forked {
+            super::former::keep(&mut session).await?;
+        }
         for sql in [
-            keep(Answered::TABLE),
-            keep(Customer::TABLE),
             format!(
                 "DELETE FROM posted_entries WHERE ledger >= {base_ledger} AND (ledger > {base_ledger} OR kind = 'suspense')"
             ),
@@ -63,13 +53,12 @@ impl Books {
             session.execute(&sql, vec![]).await?;
         }
         tables::empty(&mut session).await?;
-        let opening = self.opening_of(&head);
-        found(&mut session, &self.firm, &self.keys, &opening).await?;
+        found(&mut session, &self.firm, &self.keys, opening).await?;
         session.commit().await?;
         self.bookmark().await.map(drop)
     }
 
-    fn opening_of(&self, head: &Head) -> Opening {
+    pub(super) fn opening_of(&self, head: &Head) -> Opening {
         Opening {
             genesis: self.genesis.clone(),
             head: Head::new(
@@ -83,27 +72,6 @@ impl Books {
             },
         }
     }
-
-    /// Once the books have caught up again. It is forgotten after `tell` has had it.
-    pub(crate) async fn report_lost(&self, tell: impl FnOnce(Lost)) -> Result<()> {
-        let mut session = self.database.snapshot().await?;
-        tell(Lost {
-            answers: lost(&mut session).await?,
-            customers: lost(&mut session).await?,
-        });
-        let mut session = self.database.write().await?.unhurried();
-        super::erasures::forget_those_of_lost_ledgers(&mut session).await?;
-        session.execute("DELETE FROM former_rows", vec![]).await
-    }
-}
-
-async fn lost<R: Stored>(session: &mut Session) -> Result<Vec<R>> {
-    let table = R::TABLE;
-    let sql = format!(
-        "SELECT body FROM former_rows AS former WHERE source = '{table}'
-         AND NOT EXISTS (SELECT 1 FROM {table} AS posted WHERE posted.id = former.id AND posted.body = former.body)"
-    );
-    bodies(session, &sql).await
 }
 
 async fn bodies<R: Stored>(session: &mut Session, sql: &str) -> Result<Vec<R>> {

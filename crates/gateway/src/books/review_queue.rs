@@ -7,6 +7,7 @@ use serde::Serialize;
 use trellis_books::Text;
 
 use super::Books;
+use super::former::NOT_REBUILDING;
 use super::tables::find;
 use crate::database::{Cell, Result, read_as};
 use crate::model::{Review, ReviewState};
@@ -36,7 +37,7 @@ impl Books {
     ) -> Result<Vec<(ReviewWork, Review)>> {
         let mut session = self.database.write().await?;
         let sql = format!(
-            "WITH due AS MATERIALIZED (SELECT id, state FROM review_work WHERE due_ms <= $1 ORDER BY due_ms LIMIT $3 {})
+            "WITH due AS MATERIALIZED (SELECT id, state FROM review_work WHERE due_ms <= $1 AND {NOT_REBUILDING} ORDER BY due_ms LIMIT $3 {})
              UPDATE review_work SET due_ms = $2 WHERE (id, state) IN (SELECT id, state FROM due) RETURNING *",
             session.either("FOR UPDATE SKIP LOCKED", ""),
         );

@@ -332,7 +332,7 @@ async fn every_table_is_as_in_memory_also_when_rebuilt(mut it: Stage) {
     });
     it.accept(&[it.net.forge(NORTH, Vec::new(), &minted)]).await;
     it.net.close_after(LIFETIME_MS, &[]);
-    it.books.start_over().await.unwrap();
+    start_over(&it.books).await;
     it.accept(&[]).await;
     assert!(
         it.model
@@ -387,7 +387,7 @@ async fn an_erasure_also_erases_from_a_restored_backup_and_spares_later_details(
     assert_eq!(it.books.details(anns).await.unwrap(), None);
 
     let later = keep(&it, "ann", "Ann Lee").await;
-    it.books.start_over().await.unwrap();
+    start_over(&it.books).await;
     let backed_up = keep(&it, "ann", "Ann Okoye").await;
     it.accept(&[]).await;
     for (hash, is_kept) in [(backed_up, false), (later, true), (bobs, true)] {
@@ -434,7 +434,7 @@ async fn books_that_may_be_behind_answer_no_read(mut it: Stage) {
     );
     catch_up(&it.books, &it.net).await;
     assert!(!is_refused().await);
-    it.books.start_over().await.unwrap();
+    start_over(&it.books).await;
     assert!(is_refused().await, "the database has gone back");
     catch_up(&it.books, &it.net).await;
     assert!(!is_refused().await);
@@ -447,17 +447,19 @@ async fn books_on_a_chain_that_was_given_up_stop_and_list_what_is_lost_once_rebu
     (0..2).for_each(|_| _ = other.close(&[]));
     let posted = it.books.post(&other.ledgers, None).await.unwrap();
     assert!(matches!(posted, Err(trellis_books::Stop::OtherChain(_))));
-    it.books.start_over().await.unwrap();
+    start_over(&it.books).await;
     catch_up(&it.books, &other).await;
-    let check = |lost: Lost| {
-        let expected = payment("lost", "ann", "ann", usd(2)).payment().unwrap();
-        assert_eq!(
-            Vec::from_iter(lost.answers.iter().map(|it| it.id)),
-            [expected]
-        );
-        assert_eq!(lost.customers, []);
-    };
-    it.books.report_lost(check).await.unwrap();
+    let expected = payment("lost", "ann", "ann", usd(2)).payment().unwrap();
+    let lost = it.books.list_lost().await.unwrap();
+    assert_eq!(
+        Vec::from_iter(lost.iter().map(|it| &it["payment"])),
+        [&format!("pay_{expected}")]
+    );
+}
+
+async fn start_over(books: &Books) {
+    let opening = books.opening_of(&books.head().await.unwrap());
+    books.start_over(&opening, true).await.unwrap();
 }
 
 /// In tests the working set evicts rows whenever it may.

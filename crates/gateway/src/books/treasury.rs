@@ -6,6 +6,7 @@ use trellis_books::records::{Setting, SettingName, Threshold, TreasuryKind, Trea
 use utoipa::IntoParams;
 
 use super::Books;
+use super::former::NOT_REBUILDING;
 use super::paging::Conditions;
 use super::tables::{Stored, decode};
 use crate::database::{Columns, Result};
@@ -49,7 +50,9 @@ impl Books {
 
     /// As far as they are saved.
     pub async fn open_treasury_orders(&self) -> Result<Vec<TreasuryOrder>> {
-        let sql = "SELECT body FROM posted_treasury_orders WHERE status IN ('placed', 'paying', 'awaiting_issuer')";
+        let sql = &format!(
+            "SELECT body FROM posted_treasury_orders WHERE status IN ('placed', 'paying', 'awaiting_issuer') AND {NOT_REBUILDING}"
+        );
         let mut session = self.database.as_saved().read().await?;
         let bodies: Vec<(String,)> = session.query(sql, vec![]).await?;
         bodies.iter().map(|(body,)| decode(body)).collect()

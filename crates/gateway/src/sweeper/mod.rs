@@ -19,6 +19,7 @@ use trellis_books::rows::Address;
 use trellis_client::api::MAX_BODY_BYTES;
 use trellis_ledger::{Output, Payment, PaymentBuilder, PublicKey};
 
+pub use self::older::OlderOutputs;
 use crate::books::Books;
 use crate::database::Result;
 use crate::submitter::Submitter;

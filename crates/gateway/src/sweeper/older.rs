@@ -1,45 +1,128 @@
-//! Outputs that are older than their customer's record. Only a node's index finds them, and posting credits their sweep.
+//! Outputs that reached an address before the books had it. Only a node's index finds them, and posting credits their sweep.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
 
-use tokio::time::sleep;
+use futures_util::{StreamExt, stream};
+use tokio::time::{Instant, sleep};
 use trellis_books::rows::Address;
-use trellis_books::{Money, Text};
+use trellis_books::{Authority, Change, Decision, Money, Request, Text};
 use trellis_client::wallet::Nodes;
 
 use super::{MAX_INPUTS, RETRY_GAP, Sweeper};
 use crate::error::{ErrorCode, Reply};
+use crate::intake::{Intake, grounds};
+use crate::orders::unrecorded;
 
 const MOST_ATTEMPTS: usize = 15;
+const CUSTOMERS_AT_ONCE: usize = 256;
+const RECORDING_TIME: Duration = Duration::from_secs(30);
 
-impl Sweeper {
+pub struct OlderOutputs {
+    pub sweeper: Sweeper,
+    pub intake: Intake,
+    pub nodes: Nodes,
+}
+
+impl OlderOutputs {
+    /// Sweeps the addresses that a rebuild took from the books, each once its customer is back.
+    pub async fn sweep_lost_addresses(self) -> Infallible {
+        let books = &self.sweeper.books;
+        let recover = |customer: Text| {
+            let it = &self;
+            async move {
+                let recovered = async {
+                    it.empty_addresses(customer.clone()).await?;
+                    Reply::Ok(books.forget_lost_addresses(&customer).await?)
+                };
+                if let Err(error) = recovered.await {
+                    tracing::warn!(%error, %customer, "cannot yet sweep an address that a restart of the network gave up");
+                }
+            }
+        };
+        loop {
+            match books.holders_of_lost_addresses().await {
+                Ok(None) => return std::future::pending().await,
+                Ok(Some(holders)) => {
+                    stream::iter(holders)
+                        .for_each_concurrent(CUSTOMERS_AT_ONCE, recover)
+                        .await
+                }
+                Err(_) => {}
+            }
+            sleep(RETRY_GAP).await;
+        }
+    }
+
+    /// Returns a ledger by which all were empty. One that fails holds up no other.
+    pub async fn sweep(&self, customers: Vec<Text>) -> Reply<u64> {
+        let emptied = stream::iter(customers).map(|it| self.empty_addresses(it));
+        let ledgers: Vec<_> = emptied.buffer_unordered(CUSTOMERS_AT_ONCE).collect().await;
+        ledgers
+            .into_iter()
+            .try_fold(0, |last, it| Ok(it?.max(last)))
+    }
+
     /// Returns once the customer's addresses hold nothing, with a ledger by which that was so.
-    pub async fn empty_addresses(&self, customer: Text, nodes: &Nodes) -> Reply<u64> {
+    async fn empty_addresses(&self, customer: Text) -> Reply<u64> {
         let mut ledger = 0;
-        for (seed, address) in (0..).zip(self.books.seeds().addresses(customer.as_str())) {
+        for (seed, address) in (0..).zip(self.sweeper.books.seeds().addresses(customer.as_str())) {
             let holder = Address {
                 address,
                 customer: customer.clone(),
                 seed,
                 serial: 0,
             };
-            ledger = ledger.max(self.empty_address(&holder, nodes).await?);
+            let known_by = self.record(&holder).await?;
+            ledger = ledger.max(self.empty_address(&holder, known_by).await?);
         }
         Ok(ledger)
     }
 
-    async fn empty_address(&self, holder: &Address, nodes: &Nodes) -> Reply<u64> {
+    /// Posting gives `_suspense` what is swept from an address that it does not know. Returns a ledger by which it knows this one.
+    async fn record(&self, holder: &Address) -> Reply<u64> {
+        let address = holder.address;
+        loop {
+            let found = (self.sweeper.books).look(move |rows| {
+                (
+                    rows.tables.addresses.get(&address).is_some(),
+                    rows.head.last.sequence,
+                )
+            });
+            let (is_known, since) = found.await?;
+            if is_known {
+                return Ok(since);
+            }
+            let (change, own) = (
+                Change::OtherAddress(holder.clone()),
+                grounds(Authority::Gateway),
+            );
+            let asked = self.intake.ask(
+                Request::Change { change, since },
+                &own,
+                Instant::now() + RECORDING_TIME,
+            );
+            match asked.await?.decision {
+                Decision::Done => {}
+                decision => return Err(unrecorded(decision)),
+            }
+        }
+    }
+
+    /// What comes after the ledger `known_by` is an ordinary deposit.
+    async fn empty_address(&self, holder: &Address, known_by: u64) -> Reply<u64> {
         for attempts in 0..MOST_ATTEMPTS {
             let mut next = Some(0);
             while let Some(from) = next {
-                let page = nodes.ask(|node| async move {
+                let page = self.nodes.ask(|node| async move {
                     node.outputs(&holder.address, None, from, MAX_INPUTS as u32)
                         .await
                 });
                 let page = page
                     .await
                     .map_err(|error| ErrorCode::TryLater.because(error))?;
-                if from == 0 && page.outputs.is_empty() {
+                if from == 0 && page.outputs.is_empty() && page.as_of >= known_by {
                     return Ok(page.as_of);
                 }
                 let mut groups = BTreeMap::<_, Vec<_>>::new();
@@ -50,8 +133,10 @@ impl Sweeper {
                         .or_default()
                         .push((it.number, Money { asset, amount }));
                 }
-                let sweeps = groups.values().filter_map(|it| self.sign(holder, it));
-                self.submitter.send_all(sweeps.collect(), attempts);
+                let sweeps = groups
+                    .values()
+                    .filter_map(|it| self.sweeper.sign(holder, it));
+                self.sweeper.submitter.send_all(sweeps.collect(), attempts);
                 next = page.next.filter(|it| *it > from);
             }
             sleep(RETRY_GAP).await;

@@ -1,0 +1,187 @@
+//! What the books said before they were rebuilt. It waits in `former_rows` until the rebuild has ended.
+
+use std::ops::RangeInclusive;
+
+use serde_json::{Value, json};
+use trellis_books::records::{Received, Review, Setting, TreasuryOrder};
+use trellis_books::rows::{
+    Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits, InForce,
+    Intended, IntentState, Payout, PayoutPart, Refused, TokenSpending, Transfer,
+};
+use trellis_books::{Table, Tables, Text};
+
+use super::Books;
+use super::tables::{Stored, decode, on_each_table};
+use crate::database::{Result, Session};
+
+/// A condition for the queries by which a gateway finds work of its own. Until a rebuild has ended, that may have been called off.
+pub const NOT_REBUILDING: &str =
+    "NOT EXISTS (SELECT 1 FROM former_rows WHERE source = 'rebuilding')";
+/// It has no ledger, since a payment that the new chain has applied too is not lost.
+const ENTRY_ID: &str = "customer || ' ' || ledger_payment || ' ' || asset || ' ' || amount";
+const ENTRY_FIELDS: &str = "'ledger', ledger, 'customer', customer, 'kind', kind, 'asset', asset, 'amount', CAST(amount AS TEXT),
+    'ledger_payment', ledger_payment, 'firm', firm, 'reference', reference";
+
+/// What the books said before they were rebuilt, and say no longer.
+pub struct Lost {
+    pub lines: Vec<Value>,
+    /// Ledgers that a gateway answered from and never saved, so that no line can tell of them.
+    pub unsaved: Option<RangeInclusive<u64>>,
+}
+
+/// Every table must say what an operator is told of a row that has changed.
+trait Listed: Stored {
+    fn line(&self) -> Option<Value>;
+}
+
+macro_rules! listed {
+    ($($($row:ty),+ = |$it:pat_param| $line:expr;)+) => {$($(
+        impl Listed for $row {
+            fn line(&self) -> Option<Value> {
+                let $it = self;
+                $line.into()
+            }
+        }
+    )+)+};
+}
+
+listed! {
+    Answered = |it| json!({ "ledger": it.changed, "payment": format!("pay_{}", it.id), "answer": it.answer });
+    Customer = |it| json!({ "ledger": it.changed, "customer": it.profile, "controls": it.controls });
+    Review = |it| json!({ "review": it });
+    TreasuryOrder = |it| json!({ "treasury_order": format!("tre_{}", it.id), "order": it });
+    Payout = |it| json!({
+        "payout": format!("po_{}", it.id()), "order": it.order, "approved_by": it.approved_by,
+        "pause": it.pause, "is_cancelled": it.is_cancelled, "paid_rows": it.counts.paid,
+    });
+    Intended = |it| match it.state {
+        IntentState::Cancelled => Some(json!({ "cancelled": it.intent })),
+        IntentState::Expired => Some(json!({ "expired": it.intent })),
+        IntentState::Open | IntentState::Paying | IntentState::Paid(_) => None,
+    };
+    InForce = |it| match it.setting {
+        Setting::Delivered(_) => None,
+        _ => Some(json!({ "ledger": it.changed, "setting": it.setting })),
+    };
+    // These change only together with one of the above, or with an entry.
+    Address, Balance, BaseSeen, ChunkSeen, Claimed, Deposits, PayoutPart, Received, Refused, TokenSpending, Transfer = |_| None;
+}
+
+/// Copies every row, and each entry that no answer tells of.
+pub async fn keep(session: &mut Session) -> Result<()> {
+    fn rows_of<R: Stored>(_: &Table<R>) -> String {
+        format!("'{0}', id, body FROM {0} WHERE true", R::TABLE)
+    }
+    let object = session.either("json_build_object", "json_object");
+    let mut sources = vec![
+        "'rebuilding', '', '' WHERE true".to_string(),
+        format!(
+            "'posted_entries', {ENTRY_ID}, CAST({object}({ENTRY_FIELDS}) AS TEXT) FROM posted_entries WHERE payment IS NULL"
+        ),
+    ];
+    on_each_table!(&Tables::default(), table => sources.push(rows_of(table)));
+    for rows in sources {
+        let sql = format!("INSERT INTO former_rows SELECT {rows} ON CONFLICT DO NOTHING");
+        session.execute(&sql, vec![]).await?;
+    }
+    Ok(())
+}
+
+impl Books {
+    pub(crate) async fn is_being_rebuilt(&self) -> Result<bool> {
+        let mut session = self.database.even_if_behind().read().await?;
+        let sql = format!("SELECT 1 WHERE {NOT_REBUILDING}");
+        Ok(session.first::<()>(&sql, vec![]).await?.is_none())
+    }
+
+    /// The last ledger that any gateway on this database has answered from.
+    pub(crate) async fn last_promised(&self) -> Result<u64> {
+        let sql = "SELECT COALESCE(MAX(ledger), 0) FROM promise";
+        let (ledger,): (i64,) = self.database.read().await?.one(sql, vec![]).await?;
+        Ok(ledger.unsigned_abs())
+    }
+
+    /// Once the books have caught up again. Answers come first.
+    pub(crate) async fn list_lost(&self) -> Result<Vec<Value>> {
+        let mut lines = Vec::new();
+        on_each_table!(&Tables::default(), table => lines.extend(self.lines_of(table).await?));
+        lines.sort_by_key(|it| it.get("answer").is_none());
+        let sql = format!(
+            "SELECT body FROM former_rows WHERE source = 'posted_entries' AND id IN
+             (SELECT id FROM former_rows WHERE source = 'posted_entries' EXCEPT SELECT {ENTRY_ID} FROM posted_entries WHERE payment IS NULL)"
+        );
+        let mut session = self.database.snapshot().await?;
+        for (body,) in session.query::<(String,)>(&sql, vec![]).await? {
+            lines.push(json!({ "entry": serde_json::from_str::<Value>(&body)? }));
+        }
+        Ok(lines)
+    }
+
+    async fn lines_of<R: Listed>(&self, _: &Table<R>) -> Result<Vec<Value>> {
+        let changed = self.changed_rows::<R>().await?;
+        Ok(changed
+            .iter()
+            .filter_map(|(former, _)| former.line())
+            .collect())
+    }
+
+    /// Each as it was, and as it is.
+    pub(crate) async fn changed_rows<R: Stored>(&self) -> Result<Vec<(R, Option<R>)>> {
+        let sql = format!(
+            "SELECT former.body, posted.body FROM former_rows AS former LEFT JOIN {0} AS posted ON posted.id = former.id
+             WHERE source = '{0}' AND former.body <> COALESCE(posted.body, '')",
+            R::TABLE
+        );
+        let mut session = self.database.snapshot().await?;
+        let rows: Vec<(String, Option<String>)> = session.query(&sql, vec![]).await?;
+        let read = |(former, present): (String, Option<String>)| {
+            Ok((
+                decode(&former)?,
+                present.as_deref().map(decode).transpose()?,
+            ))
+        };
+        rows.into_iter().map(read).collect()
+    }
+
+    /// Forgets all but the customers who have lost an address, which payers may still use.
+    pub(crate) async fn end_rebuild(&self) -> Result<()> {
+        let lost = self.changed_rows::<Address>().await?.into_iter();
+        let lost = lost
+            .map(|(it, _)| json!({ "source": "lost_addresses", "id": it.customer, "body": "" }));
+        let mut session = self.database.transaction().await?.unhurried();
+        super::erasures::forget_those_of_lost_ledgers(&mut session).await?;
+        for part in Vec::from_iter(lost).chunks(super::tables::ROWS_IN_A_STATEMENT) {
+            session
+                .upsert("former_rows", part, "ON CONFLICT DO NOTHING")
+                .await?;
+        }
+        let sql = "DELETE FROM former_rows WHERE source <> 'lost_addresses'";
+        session.execute(sql, vec![]).await?;
+        session.commit().await
+    }
+
+    /// Those of such customers whom the books have. `None` once there are no more to wait for.
+    pub(crate) async fn holders_of_lost_addresses(&self) -> Result<Option<Vec<Text>>> {
+        let mut session = self.database.read().await?;
+        if session
+            .first::<()>("SELECT 1 FROM former_rows LIMIT 1", vec![])
+            .await?
+            .is_none()
+        {
+            return Ok(None);
+        }
+        let sql = "SELECT id FROM former_rows JOIN posted_customers USING (id) WHERE source = 'lost_addresses'";
+        let ids: Vec<(String,)> = session.query(sql, vec![]).await?;
+        Ok(Some(
+            ids.into_iter()
+                .filter_map(|(id,)| Text::new(id).ok())
+                .collect(),
+        ))
+    }
+
+    pub(crate) async fn forget_lost_addresses(&self, customer: &Text) -> Result<()> {
+        let sql = "DELETE FROM former_rows WHERE source = 'lost_addresses' AND id = $1";
+        let mut session = self.database.write().await?;
+        session.execute(sql, vec![customer.as_str().into()]).await
+    }
+}

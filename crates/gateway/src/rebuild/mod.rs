@@ -1,0 +1,26 @@
+//! Rebuilds books whose last ledgers a restart of the network has given up.
+
+mod plan;
+mod stops;
+
+use self::plan::Plan;
+use crate::books::Lost;
+use crate::config::Config;
+use crate::service::open;
+use crate::{Operator, SetupError};
+
+/// Posts all ledgers since the account's opening again, and then calls `tell`. If it is cut short, it must be run again.
+pub async fn rebuild(config: &Config, tell: impl FnOnce(&Lost)) -> Result<Operator, SetupError> {
+    let (books, nodes) = open(config).await?;
+    let plan = Plan::check(config, &books, &nodes).await?;
+    books.start_over(&plan.opening, plan.has_forked).await?;
+    let operator = Operator::start(config).await?;
+    let books = &operator.engine.books;
+    tell(&Lost {
+        lines: books.list_lost().await?,
+        unsaved: plan.unsaved,
+    });
+    stops::decide_again(&operator.engine).await?;
+    books.end_rebuild().await?;
+    Ok(operator)
+}

@@ -1,0 +1,100 @@
+// docs/gateway/running.md: `rebuild` empties no books that it cannot fill again, lists all that a restart of the network gave up,
+// and lets no gateway pay what had been called off.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { test } from "node:test";
+
+import { Firms, allNeed, eventually } from "./firms.js";
+import { STAYING, backUp } from "./going_back.js";
+
+/** Gives the gateway rules, and returns a function that asks it as an officer until the answer is final. */
+async function addOfficer(it) {
+  const token = (await it.ok("gateway token gw/gateway.toml officer read pay review")).trim();
+  it.write("gw/gateway.toml", `${it.read("gw/gateway.toml")}\n[compliance]\napproval_above = { USD = "5" }\n`);
+  await it.stop("gateway");
+  it.start("gateway");
+  return async (method, route, body) => {
+    const headers = { authorization: `Bearer ${token}`, "content-type": "application/json", "idempotency-key": route };
+    let reply;
+    await eventually(`${route} is answered`, async () => {
+      reply = await it.get("gateway", route, { method, headers, body: JSON.stringify(body) });
+      return Object.keys(reply).length > 0 && !reply.retry;
+    });
+    return reply;
+  };
+}
+
+async function changeSeed(it) {
+  await it.ok("key new gw/seed.key.1");
+  const [key] = (await it.run("gateway rotate gw/gateway.toml")).all.match(/--gateway-key \w+/);
+  await it.ok(`gateway certify --network ${it.network} --firm a ${key} --key a/admin.key --out gw/certificate.json`);
+  await it.ok("gateway rotate gw/gateway.toml");
+}
+
+/** A second firm's books, with one customer. */
+async function openLateBooks(it) {
+  const whose = `--network ${it.network} --firm b`;
+  const key = await it.initGateway("late", `${whose} --node ${it.url("b-1")}`);
+  await it.ok(`gateway certify ${whose} ${key} --key b/admin.key --out late/certificate.json`);
+  await it.ok("gateway import late/gateway.toml gus.csv");
+}
+
+const rebuild = async (it, folder) => {
+  const { code, out, all } = await it.run(`gateway rebuild ${folder}/gateway.toml`, 60_000);
+  assert.equal(code, 0, all);
+  return out.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+};
+
+test("after a restart of the network that gave up ledgers", async (t) => {
+  const it = await Firms.found(t, 38, allNeed(3, ["a", "b", "c", "d"]));
+  const gateway = await it.openGateway("a", STAYING);
+  const ask = await addOfficer(it);
+  const balance = async (id) => (await ask("GET", `/v1/customers/${id}/balances`)).balances[0]?.amount;
+  await Promise.all([gateway.addCustomer("shop"), gateway.addCustomer("cal"), gateway.deposit(10)]);
+  await eventually("the deposit is credited", gateway.balance);
+  const payout = await ask("POST", "/v1/payouts", { from: "maria", asset: "USD", rows: [{ to: "shop", amount: "7" }] });
+  it.write("gus.csv", "id\ngus\n");
+
+  const restart = await backUp(it);
+  assert.equal((await ask("POST", `/v1/payouts/${payout.id}/cancel`, {})).status, "cancelled");
+  await ask("PUT", "/v1/customers/cal/controls", { blocked: true });
+  await gateway.deposit(500);
+  const { address: underFirstSeed } = await gateway.addCustomer("gus");
+  await changeSeed(it);
+  const { address: underSecondSeed } = await gateway.addCustomer("shop");
+  await openLateBooks(it);
+  const restartFile = await restart();
+  await it.ok(`wallet pay treasury ${underSecondSeed} 25 USD`);
+  await it.ok(`wallet pay treasury ${underFirstSeed} 21 USD`);
+  await it.stop("gateway");
+  const listed = await rebuild(it, "gw");
+  it.start("gateway");
+
+  await t.test("a lost deposit and a lost cancellation are listed", () => {
+    assert.deepEqual(listed.filter(({ entry }) => entry).map(({ entry }) => [entry.customer, entry.amount]), [["maria", "50000"]]);
+    assert.ok(listed.some((line) => line.payout === payout.id && line.is_cancelled));
+  });
+
+  await t.test("a cancelled payout stays cancelled, and a blocked customer stays blocked", async () => {
+    const [{ status }, { blocked }] = [await ask("GET", `/v1/payouts/${payout.id}`), await ask("GET", "/v1/customers/cal/controls")];
+    assert.deepEqual([status, blocked], ["cancelled", true]);
+  });
+
+  await t.test("a deposit to an address that was given up is credited once its customer is back", async () => {
+    await eventually("the shop has its deposit", async () => (await balance("shop")) === "25.00");
+    await gateway.addCustomer("gus");
+    await eventually("gus has his", async () => (await balance("gus")) === "21.00");
+  });
+
+  await t.test("books that cannot be filled again stay as they are", async () => {
+    assert.match((await it.run("gateway rebuild late/gateway.toml", 60_000)).all, /the books are as they were/);
+    assert.equal(execFileSync("sqlite3", [it.path("late/books.sqlite"), "SELECT id FROM posted_customers"]).toString(), "gus\n");
+  });
+
+  await t.test("an account whose opening was given up is opened again", async () => {
+    await it.ok(`recover install ${restartFile} late`);
+    assert.ok((await rebuild(it, "late")).some(({ customer }) => customer?.id === "gus"));
+    await it.ok("gateway import late/gateway.toml gus.csv");
+  });
+});
