@@ -43,10 +43,12 @@ const BEGIN_SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 const POSTGRES_GREETING: &str = "SELECT extract(epoch FROM pg_postmaster_start_time())::text WHERE current_setting('transaction_read_only') = 'off'";
 const SQLITE_GREETING: &str = "PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA cache_size = -65536; PRAGMA journal_mode = WAL";
 /// SQLite has one writer for a file, and deciding must not wait for posting. So appends in flight have a file of their own,
-/// which may be deleted.
+/// with the blocks that wait for a ledger. It may be deleted while none does.
 const SQLITE_FLIGHTS_GREETING: &str =
     "PRAGMA synchronous = NORMAL; PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY;
     CREATE TABLE IF NOT EXISTS flights (id TEXT PRIMARY KEY, ended INTEGER, body TEXT NOT NULL);
+    CREATE TABLE IF NOT EXISTS owed_blocks (id TEXT PRIMARY KEY, body TEXT);
+    CREATE INDEX IF NOT EXISTS owed_blocks_unposted ON owed_blocks (id) WHERE body IS NOT NULL;
     CREATE TABLE IF NOT EXISTS turn (id INTEGER PRIMARY KEY, seen INTEGER NOT NULL)";
 /// Nor may a promise wait for a save or a turn. Its file may be deleted while no gateway runs.
 const SQLITE_PROMISE_GREETING: &str = "PRAGMA promise.synchronous = NORMAL; PRAGMA promise.journal_mode = WAL;

@@ -10,10 +10,9 @@ use serde_json::Value;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use trellis_books::Credential;
-
 use crate::books::{Books, LONGEST_PAUSE_MS, ReviewWork};
 use crate::clock::{millis, now_ms};
+use crate::config::Scope;
 use crate::database;
 use crate::error::{ErrorCode, Reply};
 use crate::http::REPLY_TIME;
@@ -114,6 +113,9 @@ impl Reviewer {
             (_, Some(answer)) => self.orders.note_screening(&review.id, answer).await.is_ok(),
             (ReviewState::Allowed, _) => match self.send_again(&review).await {
                 Ok(is_final) => is_final,
+                Err(error) if error.code == ErrorCode::Unauthorized => {
+                    self.orders.refuse_as_revoked(&review.id).await.is_ok()
+                }
                 Err(error) => !error.retry,
             },
             _ if is_whole(&review) || review.proposal.subject.is_null() => false,
@@ -144,16 +146,14 @@ impl Reviewer {
         fn read<T: DeserializeOwned>(value: &Value) -> Reply<T> {
             T::deserialize(value).map_err(|error| ErrorCode::BadRequest.because(error))
         }
-        let token = &Credential {
-            name: to_text(
-                "a token's name",
-                review.token.as_deref().unwrap_or_default(),
-            )?,
-            secret: None,
-            scopes: [].into(),
-        };
-        self.orders.check_asked_for(token, review).await?;
         let key = review.idempotency_key.as_deref().unwrap_or_default();
+        let scope = match self.books.owner_of_key(key).await? {
+            Some(_) => Scope::Treasury,
+            None => Scope::Pay,
+        };
+        let name = review.token.as_deref().unwrap_or_default();
+        let token = &scope.held_by(&to_text("a token's name", name)?);
+        self.orders.check_asked_for(token, review).await?;
         let (subject, wait) = (&review.proposal.subject, Duration::ZERO);
         let payment = match read(&review.proposal.kind.as_str().into())? {
             _ if subject["request"]["qr"].is_string() => {

@@ -64,15 +64,17 @@ pub fn admit(draft: &mut Draft, placement: &Placement) -> Result<(Deal, Clearanc
                 Reason::RefusedInReview,
             )?;
             decline_if(!review.is_of(&order), Reason::NotAsReviewed)?;
-            // It counts toward the limit of the token that first asked.
-            order.key = review.key().cloned().unwrap_or(order.key);
+            // It counts toward the limit of the token that first asked. One that is revoked has no limit left, so then it is the
+            // order of the token that sends it now.
+            let first = review
+                .key()
+                .filter(|it| draft.books.tables.grant(&it.token).is_some());
+            order.key = first.cloned().unwrap_or(order.key);
             Clearance::Reviewed
         }
-        None => {
-            gate::check_token(draft, &order.key.token)?;
-            Clearance::of(placement.is_screened)
-        }
+        None => Clearance::of(placement.is_screened),
     };
+    gate::check_token(draft, &order.key.token)?;
     let deal = Deal {
         route: Route::WithinFirm,
         decided_ms: draft.now_ms(),

@@ -17,7 +17,7 @@ use crate::envelope::{draft_append, padded_length};
 use crate::keys::AccountKeys;
 use crate::records::{Reason, Record, Refusal, Route};
 use crate::rows::Stage;
-use crate::values::{Id, Text};
+use crate::values::{DAY_MS, Id, Text};
 
 /// What is left beside the names, and 256 bytes for the basis, the root, the lengths and the cipher's tag.
 const ROOM_BYTES: usize = MAX_ACTION_BYTES - 8 * MAX_NAMES - 256;
@@ -42,6 +42,8 @@ pub struct Draft<'a> {
     /// A request has had to wait only because of what this append already has.
     pub lacked_room: bool,
     append: Append,
+    /// The append's own expiry. Its transfers may last until `expiry_ms`.
+    last_ms: u64,
     records: Vec<Record>,
     bytes: usize,
     payouts: usize,
@@ -91,6 +93,7 @@ impl<'a> Draft<'a> {
             reserved: Reserved::default(),
             lacked_room: false,
             append: Append::default(),
+            last_ms: expiry_ms,
             records: Vec::new(),
             bytes: 0,
             payouts: 0,
@@ -205,6 +208,21 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
+    /// The customers whom it blocks.
+    pub fn blocked(&self) -> BTreeSet<Text> {
+        let blocked = self.records.iter().filter_map(|record| match record {
+            Record::Controls(it) if it.blocked => Some(it.customer.clone()),
+            _ => None,
+        });
+        blocked.collect()
+    }
+
+    /// A deal counts toward the day of the last posted ledger. If that day ends first, the append must expire, and its
+    /// requests be decided again. Otherwise they would be paid on one day out of the limit of another.
+    pub fn expire_with_the_day(&mut self) {
+        self.last_ms = self.last_ms.min((self.now_ms() / DAY_MS + 1) * DAY_MS - 1);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.records.is_empty()
     }
@@ -232,7 +250,7 @@ impl<'a> Draft<'a> {
             head.address,
             append.clone(),
             &self.records,
-            self.expiry_ms,
+            self.last_ms,
         );
         let payment = unsigned.sign(&self.network, &signers);
         let payment = payment.expect("each item was let in only if it fitted");

@@ -225,9 +225,10 @@ fn check_tokens_limit(draft: &mut Draft, Order { key, paid, .. }: &Order, day: u
     check_limit(draft, &budget, limit.map(|it| it - spent), paid.amount)
 }
 
-fn check_limit(draft: &Draft, budget: &Budget, left: Option<i128>, amount: u64) -> Decided {
+fn check_limit(draft: &mut Draft, budget: &Budget, left: Option<i128>, amount: u64) -> Decided {
     let Some(left) = left else { return Ok(()) };
     decline_if(left < amount.into(), Reason::OverLimit)?;
+    draft.expire_with_the_day();
     draft.await_room(budget, left, amount)
 }
 

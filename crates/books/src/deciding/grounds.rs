@@ -131,14 +131,17 @@ fn check_partner(draft: &mut Draft, firm: &Text) -> Decided {
 impl Credential {
     fn check(&self, draft: &mut Draft) -> Decided {
         draft.await_changes(&Subject::Setting(SettingName::Policy))?;
-        let grant = draft.books.tables.grant(&self.name);
+        // A base has no tokens, and revokes none. They come when a gateway first records its file.
+        let policy = draft.books.tables.policy();
+        let policy = policy.filter(|it| !it.tokens.is_empty() || !it.files.is_empty());
+        let grant = policy.ok_or(Decision::Wait)?.tokens.get(&self.name);
         let grant = (grant.filter(|it| self.secret.is_none_or(|secret| secret == it.hash)))
             .ok_or(Decision::Revoked)?;
+        let is_granted = self.scopes.iter().all(|it| grant.scopes.contains(it));
         match self.secret {
-            _ if self.scopes.iter().all(|it| grant.scopes.contains(it)) => Ok(()),
             // The request may not need the scope that is gone. Its route will tell, when it is sent again.
-            Some(_) => Err(Decision::Overtaken),
-            None => Err(Decision::Revoked),
+            Some(_) => stop_if(!is_granted, Decision::Overtaken),
+            None => stop_if(!is_granted, Decision::Revoked),
         }
     }
 }

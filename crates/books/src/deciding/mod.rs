@@ -4,6 +4,7 @@
 //! author knew of every other, so a decision from stale books comes to nothing. A request is therefore decided again and again,
 //! until the posted books have its answer.
 
+mod blocks;
 mod changes;
 mod clearing;
 mod deals;
@@ -24,12 +25,14 @@ mod tracking;
 mod treasury;
 mod uncredited;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use trellis_ledger::accounts::{MAX_NAMES, ShortId};
 use trellis_ledger::{AssetId, Hash};
 
+pub use self::blocks::Block;
+use self::blocks::Owed;
 pub use self::deals::AUTHORIZATION_MS;
 use self::draft::{Decided, Draft, Item};
 pub use self::flight::Flight;
@@ -45,7 +48,6 @@ pub use self::uncredited::Uncredited;
 use crate::books::{Books, RowsNeeded};
 use crate::keys::AccountKeys;
 use crate::records::Record;
-use crate::values::Text;
 
 /// Each append names all that are in flight.
 const MAX_FLIGHTS: usize = MAX_NAMES;
@@ -68,12 +70,12 @@ pub struct Writer {
     pub clock_ms: u64,
     pub uncredited: Arc<Uncredited>,
     flights: Vec<Flight>,
+    /// The last that were released, of which some may yet be accepted.
+    released: VecDeque<ShortId>,
     ahead: Ahead,
     presence: Presence,
     refusals: Refusals,
-    /// Blocks that have been asked for and not posted, by customer, each with its `since`. They go ahead of all else in every
-    /// append until then, so a block acts at once, also if no ledger closes before whoever asked for it gives up.
-    blocks: BTreeMap<Text, (Request, u64)>,
+    blocks: Vec<Owed>,
 }
 
 pub struct Written {
@@ -96,10 +98,11 @@ impl Writer {
             entropy: Hash::default(),
             presence: Presence::default(),
             refusals: Refusals::default(),
-            blocks: BTreeMap::new(),
+            blocks: Vec::new(),
             clock_ms: 0,
             uncredited: Arc::default(),
             flights: Vec::new(),
+            released: VecDeque::new(),
             ahead: Ahead::default(),
         }
     }
@@ -107,7 +110,7 @@ impl Writer {
     /// Decides `requests` from one read of the books. That read is the append's basis, and it names just the appends
     /// whose reservations these decisions saw.
     pub fn decide(&mut self, books: &mut Books, requests: &[Asked]) -> Result<Written, RowsNeeded> {
-        self.remember_blocks(books, requests);
+        self.forget_posted_blocks(books);
         self.presence.note(&books.head, &self.flights);
         let key = books.head.account.as_ref().map(|it| it.key);
         let keys = self.keys.iter().find(|it| Some(it.view.signer) == key);
@@ -131,8 +134,8 @@ impl Writer {
             &self.uncredited,
         );
         (draft.clock_ms, draft.freezable) = (self.clock_ms, &self.freezable);
-        let owed = self.blocks.values().map(|(request, _)| request);
-        let (decisions, fitted) = decide_all(&mut draft, requests, owed, self.presence.proven());
+        let (decisions, fitted) =
+            decide_all(&mut draft, requests, &self.blocks, self.presence.proven());
         let behind = (requests.iter().zip(&decisions)).filter(|(_, it)| **it == Decision::Behind);
         let unwitnessed = (behind.map(|(it, _)| it.grounds.came).max())
             .filter(|came| *came > self.presence.witnessed());
@@ -142,9 +145,13 @@ impl Writer {
             && decide(&mut draft, &Request::Ping.into(), Stamp::default()) == Decision::Recorded;
         let mut names = BTreeSet::from_iter(self.flights.iter().map(|it| ShortId::of(&it.id)));
         names.extend(unwitnessed.map(|came| presence::nonce(&self.entropy, came)));
+        let blocked = draft.blocked();
         let flight = draft.sign(keys, names)?;
         if let Some(flight) = &flight {
             self.adopt(flight.clone());
+            let carried =
+                (self.blocks.iter_mut()).filter(|it| blocked.contains(it.block.customer()));
+            carried.for_each(|it| it.carriers.push(flight.id));
             if let Some(came) = unwitnessed {
                 self.presence.add_witness(flight.id, came, is_ping);
             }
@@ -161,45 +168,13 @@ impl Writer {
     pub fn awaits_witness(&self, came: Stamp) -> bool {
         self.presence.proven() < came && came <= self.presence.witnessed()
     }
-
-    /// Whether [`Writer::decide`] may have something to record even without a request.
-    pub fn owes_blocks(&self) -> bool {
-        !self.blocks.is_empty()
-    }
-
-    fn remember_blocks(&mut self, books: &mut Books, requests: &[Asked]) {
-        for Asked { request, .. } in requests {
-            if let Some((customer, since)) = blocked_by(request)
-                && books.tables.customers.get(customer).is_some()
-            {
-                self.blocks
-                    .insert(customer.clone(), (request.clone(), since));
-            }
-        }
-        let customers = &mut books.tables.customers;
-        self.blocks.retain(|id, (_, since)| {
-            customers
-                .get(id)
-                .is_none_or(|it| it.controls_changed <= *since)
-        });
-    }
-}
-
-fn blocked_by(request: &Request) -> Option<(&Text, u64)> {
-    match request {
-        Request::Change {
-            change: Change::Controls(it),
-            since,
-        } if it.blocked => Some((&it.customer, *since)),
-        _ => None,
-    }
 }
 
 /// Blocks go first. Then comes an issuer's order, which needs an empty append, and then the rest in their order.
-fn decide_all<'a>(
+fn decide_all(
     draft: &mut Draft,
     requests: &[Asked],
-    owed: impl Iterator<Item = &'a Request>,
+    owed: &[Owed],
     proven: Stamp,
 ) -> (Vec<Decision>, usize) {
     let (mut decisions, mut fitted) = (vec![None; requests.len()], requests.len());
@@ -214,8 +189,11 @@ fn decide_all<'a>(
             }
         }
     };
-    decide_those(draft, |it| blocked_by(it).is_some());
-    owed.for_each(|block| _ = decide(draft, &block.clone().into(), proven));
+    decide_those(draft, |it| it.block().is_some());
+    for Owed { block, .. } in owed {
+        let asked = block.request(draft).into();
+        decide(draft, &asked, proven);
+    }
     decide_those(
         draft,
         |it| matches!(it, Request::Order(it) if it.freeze.is_some()),

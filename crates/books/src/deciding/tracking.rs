@@ -12,12 +12,15 @@ use crate::rows::Head;
 
 /// A flight is given up once ledgers have gone on for this long without it, as they do if no node will take it.
 const PATIENCE_MS: u64 = 20_000;
+const REMEMBERED_FLIGHTS: usize = 4_096;
 
 impl Writer {
     /// Gives up the appends that `is_over` picks. That is safe at any time.
     pub fn release(&mut self, mut is_over: impl FnMut(&Flight) -> bool) {
         for flight in self.flights.extract_if(.., |flight| is_over(flight)) {
             self.ahead.remove(&flight.reserved);
+            self.released.truncate(REMEMBERED_FLIGHTS - 1);
+            self.released.push_front(ShortId::of(&flight.id));
         }
     }
 
@@ -60,15 +63,17 @@ impl Writer {
             return false;
         };
         let is_known = |id: &ShortId| self.flights.iter().any(|it| ShortId::of(&it.id) == *id);
-        let mut accepted = (seen..account.basis.count)
+        let accepted = (seen..account.basis.count)
             .rev()
             .zip(account.recent.iter().rev());
-        let rival = accepted
-            .find(|(_, id)| !is_known(id))
-            .map(|(place, _)| place);
+        let mut unnamed = accepted.filter(|(_, id)| !is_known(id)).peekable();
+        let rival = unnamed.peek().map(|(place, _)| *place);
+        // One that was given up and comes late beats those in flight too, but is no sign of another copy.
+        let foreign = unnamed.find(|(_, id)| !self.released.contains(id));
+        let foreign = foreign.map(|(place, _)| place);
         self.release(|flight| account.has_accepted(&flight.id));
         let is_beaten = |flight: &Flight| rival >= Some(flight.basis);
-        let has_lost = self.flights.iter().any(is_beaten);
+        let has_lost = self.flights.iter().any(|it| foreign >= Some(it.basis));
         self.release(|flight| {
             let payment = flight.payment.view();
             is_beaten(flight)

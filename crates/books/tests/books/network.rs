@@ -545,12 +545,14 @@ impl Gateway {
     pub fn new(net: &Network, firm: Firm, seeds: u32) -> Gateway {
         let keys = Vec::from_iter((0..seeds).map(|seed| firm.keys(seed)));
         let views = keys.iter().map(|it| it.view.clone()).collect();
+        let mut writer = Writer::new(net.hash, keys, LIFETIME_MS);
+        writer.freezable = vec![USD, KES];
         Gateway {
             rehearses: true,
             books: Books::whole(net.empty_head(firm)),
             history: Posted::default(),
             reader: Reader::new(net.hash, net.address(firm), views, 64),
-            writer: Writer::new(net.hash, keys, LIFETIME_MS),
+            writer,
         }
     }
 
@@ -606,6 +608,8 @@ impl Gateway {
     }
 
     pub fn decide_on_grounds(&mut self, requests: &[Asked]) -> (Vec<Decision>, Option<Payment>) {
+        let blocks = requests.iter().filter_map(|it| it.request.block());
+        blocks.for_each(|it| self.writer.owe(it));
         if self.rehearses {
             let decide =
                 |books: &mut Books| Ok(self.writer.clone().decide(books, requests)?.decisions);

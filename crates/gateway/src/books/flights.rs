@@ -9,10 +9,11 @@ use std::collections::BTreeSet;
 
 use serde::Deserialize;
 use trellis_books::rows::Head;
-use trellis_books::{Flight, Writer};
+use trellis_books::{Block, Writer};
 use trellis_ledger::Hash;
 
 use super::Books;
+use super::owed_blocks::{self, UNPOSTED};
 use super::tables::{decode, encode};
 use crate::database::{Columns, Key, Result, Session};
 
@@ -27,6 +28,7 @@ pub struct Turn {
     /// How many appends the account's log had at the last turn.
     pub seen: u64,
     listed: Vec<Listed>,
+    blocks: Vec<Block>,
 }
 
 #[derive(Deserialize)]
@@ -42,22 +44,23 @@ impl Books {
         let sql = format!(
             "INSERT INTO turn VALUES (0, 0) ON CONFLICT (id) DO UPDATE SET seen = 0 WHERE false; SELECT {} FROM flights WHERE id > ''",
             session.either(
-                "json_build_array((SELECT seen FROM turn), COALESCE(json_agg(json_build_array(id, ended)), '[]'))::text",
-                "json_array((SELECT seen FROM turn), json_group_array(json_array(id, ended)))",
+                format!("json_build_array((SELECT seen FROM turn), COALESCE(json_agg(json_build_array(id, ended)), '[]'), ARRAY(SELECT body {UNPOSTED}))::text"),
+                format!("json_array((SELECT seen FROM turn), json_group_array(json_array(id, ended)), json((SELECT json_group_array(body) {UNPOSTED})))"),
             )
         );
-        let (seen, listed) =
+        let (seen, listed, blocks): (_, _, Vec<String>) =
             serde_json::from_str(&session.script(&sql).await?.unwrap_or_default())?;
         Ok(Turn {
             session,
             seen,
             listed,
+            blocks: Result::from_iter(blocks.iter().map(|it| decode(it)))?,
         })
     }
 }
 
 impl Turn {
-    /// Makes the flights of `writer` those that the last turn left, as books at `head` see them.
+    /// Makes the flights and the blocks of `writer` those that the last turn left, as books at `head` see them.
     pub async fn brief(&mut self, writer: &mut Writer, head: &Head) -> Result<()> {
         let mut unknown = self.in_flight_at(head);
         writer.release(|flight| !unknown.remove(&flight.id));
@@ -67,17 +70,17 @@ impl Turn {
         for (body,) in bodies {
             writer.adopt(decode(&body)?);
         }
-        Ok(())
+        owed_blocks::brief(&mut self.session, &mut self.blocks, writer).await
     }
 
     /// The database has the ledgers up to `saved`.
-    pub async fn end(mut self, flights: &[Flight], head: &Head, saved: u64) -> Result<()> {
+    pub async fn end(mut self, writer: &Writer, head: &Head, saved: u64) -> Result<()> {
         let (mut over, mut new, last) = (
             self.in_flight_at(head),
             Columns::default(),
             head.last.sequence,
         );
-        for flight in flights.iter().filter(|it| !over.remove(&it.id)) {
+        for flight in writer.flights().iter().filter(|it| !over.remove(&it.id)) {
             new.row().text("id", flight.id).text("body", encode(flight));
         }
         let is_old = |it: &&Listed| it.ended.is_some_and(|ended| ended <= saved.min(last));
@@ -98,6 +101,7 @@ impl Turn {
         self.session
             .upsert_columns(FLIGHT_ID.table, new, again)
             .await?;
+        owed_blocks::note_posted(&mut self.session, &self.blocks, writer).await?;
         self.session.commit().await
     }
 

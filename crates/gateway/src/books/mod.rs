@@ -27,6 +27,7 @@ mod memory;
 mod network;
 mod news;
 mod opening;
+mod owed_blocks;
 mod paging;
 mod payments;
 mod payouts;

@@ -404,7 +404,7 @@ async fn twins_that_take_turns_both_get_their_appends_accepted_and_overdraw_nobo
         let (mut turn, head) = (books.take_turn().await.unwrap(), books.working.head());
         turn.brief(writer, &head).await.unwrap();
         let written = decide(books, writer, requests).await;
-        turn.end(writer.flights(), &head, 0).await.unwrap();
+        turn.end(writer, &head, 0).await.unwrap();
         (written.decisions, written.flight.unwrap().payment)
     };
     let pay = |key, amount| payment(key, "ann", "ann", usd(amount));

@@ -76,7 +76,7 @@ impl Intake {
     }
 
     /// Decides `request` again and again, until the posted books have its outcome. At the `deadline`, or when this is dropped,
-    /// the request is withdrawn, but an append that has it may still be accepted.
+    /// the request is withdrawn, but an append that has it may still be accepted, and a block stays owed.
     pub async fn ask(
         &self,
         request: Request,
@@ -145,6 +145,9 @@ impl Intake {
     ) -> Result<Outcome, ApiError> {
         let try_later =
             |why| ErrorCode::TryLater.because(format!("{why}; send the same request again"));
+        if let Some(block) = request.block() {
+            self.books.owe_block(&block).await?;
+        }
         let place = self.places.clone().try_acquire_owned();
         let _place = place.map_err(|_| try_later("the gateway is overloaded"))?;
         let (reply, outcome) = oneshot::channel();

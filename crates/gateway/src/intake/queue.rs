@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use trellis_books::{Asked, Change, Request, Writer};
+use trellis_books::Writer;
 
 use super::job::Job;
 
@@ -93,11 +93,10 @@ impl Queue {
     }
 }
 
-fn is_block((Asked { request, .. }, _): &Job) -> bool {
-    matches!(request, Request::Change { change: Change::Controls(controls), .. } if controls.blocked)
+fn is_block(job: &Job) -> bool {
+    job.0.request.block().is_some()
 }
 
-/// A block acts even if whoever asked for it has given up.
 fn is_wanted(job: &Job) -> bool {
-    !job.1.reply.is_closed() || is_block(job)
+    !job.1.reply.is_closed()
 }

@@ -75,6 +75,8 @@ pub struct Writing {
     sent: HashMap<Hash, Sent>,
     /// To be answered at the end of this turn. An error counts only if the books have no answer.
     ended: Vec<(Job, std::result::Result<Decision, ApiError>)>,
+    /// Until then it cannot know of the blocks that an earlier process has left.
+    has_had_a_turn: bool,
     losses: u32,
     starved_at: Arc<Mutex<Option<Instant>>>,
 }
@@ -98,6 +100,7 @@ impl Writing {
             parked_at: None,
             sent: HashMap::new(),
             ended: Vec::new(),
+            has_had_a_turn: false,
             losses: 0,
             starved_at,
         }
@@ -164,7 +167,9 @@ impl Writing {
     }
 
     fn is_busy(&self) -> bool {
-        !(self.queue.is_empty() && self.ended.is_empty() && self.sent.is_empty())
+        let has_jobs = !(self.queue.is_empty() && self.ended.is_empty() && self.sent.is_empty());
+        has_jobs
+            || !self.has_had_a_turn
             || self.writer.owes_blocks()
             || self.books.database.freshness().needed() == Needed::Unknown
     }
@@ -186,7 +191,7 @@ impl Writing {
         if let Some(flight) = self.writer.wake_network(&head) {
             self.launch(flight, Vec::new());
         }
-        Ok(turn.end(self.writer.flights(), &head, 0).await?)
+        Ok(turn.end(&self.writer, &head, 0).await?)
     }
 
     async fn turn(&mut self) -> Result<()> {
@@ -212,7 +217,8 @@ impl Writing {
         decided?;
         self.queue.has_backlog = !self.queue.due.is_empty();
         let saved = self.books.postings().borrow().last.sequence;
-        turn.end(self.writer.flights(), &head, saved).await?;
+        turn.end(&self.writer, &head, saved).await?;
+        self.has_had_a_turn = true;
         self.answer().await
     }
 

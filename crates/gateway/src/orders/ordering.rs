@@ -121,7 +121,10 @@ impl Orders {
             named: phones,
             ..it.placement(payer.clone(), paid, to)
         };
-        if let Some(sender) = self.sender_if_clear(placement.clone()).await {
+        if let Some(sender) = self
+            .sender_if_clear(placement.clone(), it.grounds.clone())
+            .await
+        {
             return Ok(Cleared::Go(placement.into(), sender));
         }
         if let Some(answered) = self.pass(it, &mut placement, Request::Clear, None).await? {
@@ -135,11 +138,11 @@ impl Orders {
     }
 
     /// Spares the usual order a turn of the writer.
-    async fn sender_if_clear(&self, placement: Placement) -> Option<Customer> {
+    async fn sender_if_clear(&self, placement: Placement, grounds: Grounds) -> Option<Customer> {
         self.books.check_recent(&self.books.working.head()).ok()?;
         let network = self.books.network();
         let found = self.books.look(move |rows| {
-            let is_clear = placement.is_clear(rows, network);
+            let is_clear = placement.is_clear(rows, network, &grounds);
             let row = rows.tables.customers.get(&placement.order.payer)?;
             is_clear.then(|| row.profile.clone())
         });

@@ -1,0 +1,54 @@
+// What a token has ordered ends with it: when it is deleted, loses the scope `pay`, or gets a new secret under its name.
+
+import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
+import { after, before, test } from "node:test";
+
+import { Firm } from "./firms.js";
+import { outcome } from "./partner_firms.js";
+import { Site, eventually, sqliteFile, startNetwork, trellis } from "./processes.js";
+
+const NAMES = ["deleted", "narrowed", "replaced"];
+const paymentTo = (to) => ({ from: "ann", to, amount: "1", asset: "USD" });
+const payouts = {};
+let site, firm;
+
+before(async () => {
+  site = await Site.open();
+  firm = new Firm(site, await startNetwork(site), "north", sqliteFile(site, "north"), { screens: true });
+  await firm.configure([]);
+  const newToken = async (name) => (await trellis("gateway", "token", firm.config, name, "pay")).trim();
+  const [[gateway], tokens] = [firm.gateways, {}];
+  for (const name of NAMES) tokens[name] = await newToken(name);
+  gateway.start();
+  await firm.ready();
+  await Promise.all([firm.addCustomer("ann", {}, { USD: "100" }), ...["bob", ...NAMES].map((name) => firm.addCustomer(name))]);
+  assert.equal(outcome(await firm.settle("/v1/payments", paymentTo("bob"))), "confirmed");
+
+  firm.receiver.screen = () => 503;
+  for (const [name, token] of Object.entries(tokens)) {
+    const isHeld = async () => (await firm.send("POST", "/v1/payments", paymentTo(name), { key: name, token })).body.code === "held";
+    await eventually("its payment waits for screening", isHeld);
+    const payout = { from: "ann", asset: "USD", needs_approval: true, rows: [{ to: name, amount: "2" }] };
+    payouts[name] = `/v1/payouts/${(await firm.settle("/v1/payouts", payout, { token })).id}`;
+  }
+  const settings = await readFile(firm.config, "utf8");
+  await writeFile(firm.config, settings.replace(/\[\[token]]\nname = "(deleted|replaced)"\n.*\n.*\n/g, "").replace(/(name = "narrowed"\n.*\n).*/, '$1scopes = ["read"]'));
+  await newToken("replaced");
+  await gateway.signal("SIGHUP");
+  await eventually("it has reloaded", async () => (await readFile(gateway.log, "utf8")).includes("reloaded gateway.toml"));
+  firm.receiver.screen = () => ({ verdict: "allow" });
+});
+after(() => site?.close());
+
+for (const name of ["deleted", "narrowed"]) {
+  test(`the waiting payment of a token that was ${name} is declined when screening allows it`, async () => {
+    const isAnswered = async () => {
+      const [{ refusals }, balances] = [await firm.call("GET", "/v1/refusals"), await firm.balances(name)];
+      return balances.USD || refusals.some(({ idempotency_key }) => idempotency_key === name);
+    };
+    await eventually("the gateway has sent it again", isAnswered);
+    const { code, unpaid } = await firm.settle("/v1/payments", paymentTo(name), { key: name });
+    assert.deepEqual([code, unpaid, await firm.balances(name)], ["declined", true, {}]);
+  });
+}
