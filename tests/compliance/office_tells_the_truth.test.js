@@ -150,6 +150,7 @@ describe("while the network stands still", () => {
     await east.addCustomer("fay");
     const [refund, block, report] = await Promise.all([entry, "customers?customer=fay", "reconciliation"].map((path) => open(t, path)));
     await refund.getByLabel("Reason").fill("not hers");
+    const key = await refund.locator("[name=key]").inputValue();
     await block.getByLabel("Payments").selectOption("blocked");
     const signal = (name) => Promise.all(network.nodes.map((node) => node.signal(name)));
     t.after(() => signal("SIGCONT"));
@@ -172,6 +173,6 @@ describe("while the network stands still", () => {
     await press(refund, "Send it again");
     await isRefundedOnce(refund, "eve");
     await north.receiver.expect("refund.received", ({ details }) => details.reason === "not hers");
-    assert.deepEqual([await outcomes(entry), await outcomes("customers/fay/controls")], Array(2).fill([{ undecided: "try_later" }]));
+    assert.deepEqual([await outcomes(entry), await outcomes("customers/fay/controls")], [[{ idempotency_key: key, undecided: "try_later" }], [{ undecided: "try_later" }]]);
   });
 });

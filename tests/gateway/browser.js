@@ -11,8 +11,13 @@ export const SCREENS = {
   phone: { viewport: { width: 360, height: 740 }, colorScheme: "dark", isMobile: true },
 };
 
-export async function launchBrowser(site) {
-  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
+/** So that it makes no connections of its own. */
+const QUIET = ["--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update", "--disable-sync"];
+
+/** Playwright turns the back/forward cache off, unless it is told not to. */
+export async function launchBrowser(site, { hasCache = false } = {}) {
+  const ignoreDefaultArgs = hasCache ? ["--disable-back-forward-cache"] : [];
+  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium", args: QUIET, ignoreDefaultArgs });
   site.onClose(() => browser.close());
   return browser;
 }

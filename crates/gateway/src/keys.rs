@@ -107,6 +107,11 @@ impl Keys {
         Id::of(self.tag("idempotency key", key.as_bytes()))
     }
 
+    /// That of the treasury order with this idempotency key.
+    pub(crate) fn id_of_treasury_key(&self, key: &str) -> Id {
+        Id::of(self.tag("treasury order", key.as_bytes()))
+    }
+
     /// An id such as `pay_0123…` that follows from `subject`, and does not give it away.
     pub(crate) fn id(&self, prefix: &str, purpose: &str, subject: &[u8]) -> String {
         format!(

@@ -6,6 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::{Hash, Payment};
 
 use super::reserved::{Reserved, Subject};
+use crate::envelope::Envelope;
+use crate::keys::ViewKey;
+use crate::records::Record;
 use crate::values::Id;
 
 /// An append that the ledger has not been seen to accept.
@@ -21,6 +24,14 @@ pub struct Flight {
 }
 
 impl Flight {
+    /// `None` unless `key` opens them.
+    pub fn records(&self, key: &ViewKey) -> Option<Vec<Record>> {
+        let payment = self.payment.view();
+        let (account, append) = payment.account().zip(payment.append())?;
+        let envelope = Envelope::of(key, &account, &append, payment.expiry_ms());
+        envelope.open(&append).ok()
+    }
+
     /// Those that it initiates or authorizes.
     pub fn transfers(&self) -> impl Iterator<Item = Hash> {
         self.reserved.subjects.iter().filter_map(|it| match it {

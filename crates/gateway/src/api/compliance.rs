@@ -58,16 +58,21 @@ pub async fn audit_changes(
         .map_err(|_| ErrorCode::TryLater.because("the request's body took too long to arrive"))?;
     let body = body.map_err(|error| ErrorCode::BadRequest.because(error))?;
     let action = format!("{} {}", parts.method, parts.uri);
-    let key = parts.headers.get("idempotency-key").cloned();
+    let form = is_form.then(|| forms::as_logged(&body));
+    let key = match &form {
+        Some(fields) => fields["key"].as_str(),
+        None => (parts.headers.get("idempotency-key")).and_then(|key| key.to_str().ok()),
+    };
+    let key = key.map(String::from);
     let audited = Audited {
         books: &api.books,
         token: &token.name,
         action: &action,
-        key: key.as_ref().and_then(|key| key.to_str().ok()),
+        key: key.as_deref(),
     };
-    match is_form {
-        true => audited.begin_form(forms::as_logged(&body)).await?,
-        false => audited.begin(&String::from_utf8_lossy(&body)).await?,
+    match form {
+        Some(fields) => audited.begin_form(fields).await?,
+        None => audited.begin(&String::from_utf8_lossy(&body)).await?,
     }
     let body = unread.unwrap_or_else(|| body.into());
     let response = next.run(Request::from_parts(parts, body)).await;

@@ -8,26 +8,20 @@ use axum::routing::get;
 use maud::{Markup, html};
 use serde_json::json;
 
-use super::extract::{Caller, IdempotencyKey, InPath};
+use super::extract::{Caller, InPath};
 use super::facts::{facts, outline, parties, party, sender_name};
-use super::fields::{new_key, read_amount};
 use super::forms::{Form, Posted};
-use super::layout::{customer_link, grouped, money, payment_link, show, time, words};
-use super::operations::status;
+use super::layout::{customer_link, grouped, is_any, money, payment_link, show, time, words};
 use super::parameters::taking;
 use super::receipts::as_file;
+use super::refund_form::{self, Refunds};
 use super::state::{Api, Shared};
-use crate::books::PaymentFilter;
 use crate::config::Scope;
-use crate::error::{ErrorCode, Reply};
-use crate::http::REPLY_TIME;
-use crate::model::{Entry, IncomingPayment, Payment, PaymentStatus, RefundRequest};
+use crate::error::Reply;
+use crate::model::{Entry, IncomingPayment};
 
 /// A customer's id, and the entry's cursor.
 type Place = InPath<(String, String)>;
-
-/// So many of a customer's newest pending payments are looked through for refunds, and as many expired ones.
-const RECENT_PAYMENTS: usize = 1_000;
 
 pub fn routes() -> Router<Arc<Api>> {
     Router::new()
@@ -70,10 +64,6 @@ pub fn refund_cell(payment: &IncomingPayment, viewer: &Caller) -> Markup {
     } }
 }
 
-fn is_any(amount: &str) -> bool {
-    amount.contains(|digit| matches!(digit, '1'..='9'))
-}
-
 fn may_refund(payment: &IncomingPayment, viewer: &Caller) -> bool {
     is_any(&payment.refundable) && viewer.needs(Scope::Pay).is_ok()
 }
@@ -81,35 +71,14 @@ fn may_refund(payment: &IncomingPayment, viewer: &Caller) -> bool {
 async fn entry(api: Shared, caller: Caller, InPath((customer, cursor)): Place) -> Reply<Response> {
     caller.needs(Scope::Office)?;
     let payment = api.books.entry(&customer, &cursor).await?;
-    let pending = refunds(&api, &payment, PaymentStatus::Pending).await?;
-    let expired = refunds(&api, &payment, PaymentStatus::Expired).await?;
-    let key = status(&api).await?.key_prefix + &new_key();
+    let refunds = Refunds::of(&api, &payment).await?;
     let body = html! {
-        @for it in pending.iter().chain(&expired) {
-            p.verdict role="status" {
-                "A refund of " (payment_link(&it.id, &money(&it.amount, &it.asset)))
-                @if it.status == PaymentStatus::Pending { " is pending." } @else { " has expired, and moved no money." }
-            }
-        }
+        (refunds.notices(&payment.entry.asset))
         (summary(&payment))
-        @if may_refund(&payment, &caller) && pending.is_empty() { (refund_form(&payment, &key, &grouped(&payment.refundable), "")) }
+        @if may_refund(&payment, &caller) && !refunds.is_any_under_way() { (refund_form::blank(&payment)) }
         (particulars(&payment.entry))
     };
     Ok(show(&api, "customers", body, None).await)
-}
-
-async fn refunds(api: &Api, of: &IncomingPayment, status: PaymentStatus) -> Reply<Vec<Payment>> {
-    if !is_any(&of.refundable) {
-        return Ok(Vec::new());
-    }
-    let filter = PaymentFilter {
-        customer: Some(of.entry.customer.clone()),
-        status: Some(status),
-        ..PaymentFilter::default()
-    };
-    let found = api.books.search_payments(&filter, None, RECENT_PAYMENTS);
-    let found = found.await?.payments.into_iter();
-    Ok(found.filter(|it| it.refund_of == of.id).collect())
 }
 
 fn summary(payment: &IncomingPayment) -> Markup {
@@ -146,20 +115,6 @@ fn particulars(entry: &Entry) -> Markup {
     }
 }
 
-fn refund_form(payment: &IncomingPayment, key: &str, amount: &str, reason: &str) -> Markup {
-    html! {
-        h2 { "Refund it" }
-        p { "Up to " (money(&payment.refundable, &payment.entry.asset)) " can go back to that sender. A refund cannot be undone." }
-        form.fields method="post" {
-            input type="hidden" name="payment" value=[&payment.id];
-            input type="hidden" name="key" value=(key);
-            label { "Amount (" (payment.entry.asset) ")" input name="amount" value=(amount) size="10" inputmode="decimal" required; }
-            label { "Reason, which the sender is told" input name="reason" value=(reason) maxlength="200" required; }
-            button { "Refund" }
-        }
-    }
-}
-
 async fn refund(
     api: Shared,
     caller: Caller,
@@ -168,47 +123,14 @@ async fn refund(
 ) -> Reply<Response> {
     caller.needs(Scope::Office)?;
     caller.needs(Scope::Pay)?;
-    let [id, key, amount, reason] = posted.read(["payment", "key", "amount", "reason"])?;
-    IdempotencyKey::check(key)?;
     let payment = api.books.entry(&customer, &cursor).await?;
-    if payment.id.as_deref() != Some(id) {
-        return Err(ErrorCode::NotFound.because("that entry is of another payment; open it again"));
-    }
-    let next_key = status(&api).await?.key_prefix + &new_key();
-    let answer = async {
-        let request = RefundRequest {
-            amount: Some(read_amount(amount)?),
-            reason: Some(reason.into()),
-            ..RefundRequest::default()
-        };
-        api.remittances
-            .refund(&caller.token, key, id, &request, REPLY_TIME)
-            .await
-    };
     let form = Form {
         api: &api,
         page: "customers",
         back: entry_path(&payment.entry),
         posted: &posted,
     };
-    let filled = |key| html! { (summary(&payment)) (refund_form(&payment, key, amount, reason)) };
-    // The form gets another key only if its first can never pay.
-    Ok(match answer.await {
-        Ok(refund) if refund.status == PaymentStatus::Expired => {
-            let body = html! {
-                p.verdict.bad role="alert" { strong { "The refund has expired." } " No money moved, and you can make it again." }
-                (filled(&next_key))
-            };
-            form.say(body, None).await
-        }
-        Ok(refund) => Form {
-            back: format!("/office/payments/{}", refund.id),
-            ..form
-        }
-        .done(),
-        Err(error) if error.unpaid => form.not_done(error, filled(&next_key)).await,
-        Err(error) => form.not_done(error, filled(key)).await,
-    })
+    refund_form::carry_out(form, &caller, &payment, summary(&payment)).await
 }
 
 async fn receipt(

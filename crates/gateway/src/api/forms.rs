@@ -64,15 +64,30 @@ impl Posted {
         self.0.get(name).map_or("", String::as_str)
     }
 
-    /// A button that posts the same form to the same address, which does nothing twice.
-    fn again(&self) -> Markup {
-        html! {
-            form method="post" {
-                @for (name, value) in &self.0 { input type="hidden" name=(name) value=(value); }
-                button { "Send it again" }
-            }
-        }
+    pub fn with(&self, name: &str, value: &str) -> Posted {
+        let mut fields = self.0.clone();
+        fields.insert(name.into(), value.into());
+        Posted(fields)
     }
+
+    /// A button that posts these fields to the same address.
+    pub fn button(&self, text: &str) -> Markup {
+        posting(
+            None,
+            html! {
+                @for (name, value) in &self.0 { input type="hidden" name=(name) value=(value); }
+                button { (text) }
+            },
+        )
+    }
+}
+
+/// Every form that changes anything. Without an `action` it goes to its page's address.
+///
+/// After Back or Reload, a browser would put what was typed earlier beside the hidden fields of a newer page, and so make an old
+/// choice look as if it had been made from there. `autocomplete` forbids that.
+pub fn posting(action: Option<String>, fields: Markup) -> Markup {
+    html! { form method="post" action=[action] autocomplete="off" { (fields) } }
 }
 
 /// The form of a `page`, and the address to which its user goes `back`.
@@ -106,9 +121,10 @@ impl Form<'_> {
         let body = html! {
             @if error.code == ErrorCode::Held {
                 p.verdict role="status" { "Nothing is paid yet, because of a " a href="/office/reviews" { "review" } ": " (error.message) "." }
+                (self.posted.button("Send it again"))
             } @else if error.code.leaves_open() {
                 (undecided(&error))
-                (self.posted.again())
+                (self.posted.button("Send it again"))
             } @else {
                 (problem(&error))
                 (filled)

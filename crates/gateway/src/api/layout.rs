@@ -208,6 +208,11 @@ pub fn money(amount: &str, asset: &str) -> String {
     format!("{} {asset}", grouped(amount))
 }
 
+/// Whether it is not zero.
+pub fn is_any(amount: &str) -> bool {
+    amount.contains(|digit| matches!(digit, '1'..='9'))
+}
+
 pub fn number(amount: &str) -> Markup {
     html! { td.number { (grouped(amount)) } }
 }

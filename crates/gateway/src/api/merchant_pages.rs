@@ -11,7 +11,7 @@ use maud::{Markup, html};
 use super::entry_pages::{entry_path, other_side, refund_cell, remarks};
 use super::extract::{Caller, InPath, Page};
 use super::fields::{choice, days, field};
-use super::forms::{Form, Posted};
+use super::forms::{Form, Posted, posting};
 use super::layout::{customer_link, filled, grouped, money, older, problem, show, table, time};
 use super::parameters::taking;
 use super::state::{Api, Shared};
@@ -146,10 +146,10 @@ impl<'a> List<'a> {
 
     /// A form that leads back to this search. A token that could not send it is not shown it.
     fn action(&self, path: String, fields: Markup) -> Markup {
-        html! { @if self.may_pay { form method="post" action=(path) {
+        html! { @if self.may_pay { (posting(Some(path), html! {
             input type="hidden" name="search" value=(self.uri.query().unwrap_or_default());
             (fields)
-        } } }
+        })) } }
     }
 }
 

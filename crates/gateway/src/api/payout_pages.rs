@@ -11,7 +11,7 @@ use maud::{Markup, html};
 
 use super::extract::{Caller, InPath, Page};
 use super::fields::{choice, field};
-use super::forms::{Form, Posted};
+use super::forms::{Form, Posted, posting};
 use super::layout::{
     count, customer_link, filled, grouped, money, number, older, payment_link, problem, show,
     table, time, words,
@@ -176,11 +176,11 @@ fn actions(it: &Payout, viewer: &Caller) -> Markup {
     html! {
         @if awaits && is_own { p { "You ordered it, so someone else must approve it." } }
         div.days { @for (name, text, _) in offers.into_iter().filter(|(name, _, applies)| *applies && may(name)) {
-            form method="post" action={ "/office/payouts/" (it.id) } {
+            (posting(Some(format!("/office/payouts/{}", it.id)), html! {
                 input type="hidden" name="version" value=(it.version);
                 button name="action" value=(name) { (text) }
                 @if name == "cancel" { label { input type="checkbox" required; " for good" } }
-            }
+            }))
         } }
     }
 }

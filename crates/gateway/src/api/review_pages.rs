@@ -11,8 +11,8 @@ use maud::{Markup, html};
 use super::compliance::InState;
 use super::extract::{Caller, InPath, Page};
 use super::facts::{outline, party, sender_name};
-use super::fields::read_bool;
-use super::forms::{Form, Posted};
+use super::fields::{read_bool, read_required};
+use super::forms::{Form, Posted, posting};
 use super::layout::{customer_link, filled, grouped, show, time};
 use super::parameters::taking;
 use super::state::{Api, Shared};
@@ -88,14 +88,14 @@ fn review_card(review: &Review, viewer: &Caller, note: &str) -> Markup {
             }
             details { summary { "All that is known of it" } (outline(&proposal.subject)) }
             @if may_allow && viewer.needs(Scope::Review).is_ok() {
-                form.fields method="post" action={ "/office/reviews/" (review.id) } {
+                div.fields { (posting(Some(format!("/office/reviews/{}", review.id)), html! {
                     // Otherwise the Enter key would press Allow.
                     button disabled hidden {}
                     label { "Note" input name="note" value=(note) maxlength="200" required; }
                     @if !is_own { button name="allow" value="true" { "Allow" } }
                     @if may_refuse { button name="allow" value="false" { "Refuse" } }
                     @if is_own { span { "You asked for it, so someone else must allow it." } }
-                }
+                })) }
             }
         }
     }
@@ -105,17 +105,19 @@ async fn decide(api: Shared, caller: Caller, InPath(id): InPath<String>, posted:
     caller.needs(Scope::Office)?;
     caller.needs(Scope::Review)?;
     let [allow, note] = posted.read(["allow", "note"])?;
-    let decision = ReviewDecision {
-        allow: read_bool(allow)?,
-        note: Some(note.into()),
-    };
     let form = Form {
         api: &api,
         page: "reviews",
         back: "/office/reviews".into(),
         posted: &posted,
     };
-    let decided = api.orders.decide_review(&id, &caller.token, decision);
+    let decided = async {
+        let decision = ReviewDecision {
+            allow: read_bool(allow)?,
+            note: Some(read_required("a note", note)?),
+        };
+        api.orders.decide_review(&id, &caller.token, decision).await
+    };
     let Err(error) = decided.await else {
         return Ok(form.done());
     };

@@ -8,16 +8,20 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use maud::{Markup, html};
 
-use super::extract::{Caller, IdempotencyKey, InPath, Page};
+use super::extract::{Caller, InPath, Page};
 use super::fields::{choice, field, new_key, read_amount};
-use super::forms::{Form, Posted};
-use super::layout::{customer_link, filled, grouped, number, older, show, table, time, words};
+use super::forms::{Form, Posted, posting};
+use super::layout::{
+    customer_link, filled, grouped, money, number, older, show, table, time, words,
+};
 use super::parameters::taking;
+use super::repeats::{Act, Keyed};
 use super::state::{Api, Shared};
 use crate::books::TreasuryFilter;
 use crate::config::Scope;
 use crate::error::{ErrorCode, Reply};
 use crate::model::{NewTreasuryOrder, TreasuryKind, TreasuryOrder, TreasuryStatus};
+use crate::typed::trimmed;
 
 const PATH: &str = "/office/treasury";
 const ROWS: usize = 50;
@@ -40,11 +44,16 @@ pub fn routes() -> Router<Arc<Api>> {
 async fn treasury(api: Shared, caller: Caller, uri: Uri) -> Reply<Response> {
     caller.needs(Scope::Office)?;
     let (filter, page) = (filled::<TreasuryFilter>(&uri)?, filled::<Page>(&uri)?);
+    let in_flight = api.books.treasury_orders_in_flight().await?;
     let found = (api.books).search_treasury_orders(&filter, page.cursor.as_deref(), ROWS);
     let (found, watched) = (found.await?, api.books.show_thresholds().await?);
     let may_act = caller.needs(Scope::Treasury).is_ok();
     let statuses = TreasuryStatus::EVENTS.map(|it| it.trim_start_matches("treasury_order."));
     let body = html! {
+        @for it in &in_flight { p.verdict role="status" {
+            "A " (words(it.kind)) " of " (money(&it.amount, &it.asset)) " with the bank reference " bdi { (it.bank_reference) }
+            " is not decided yet, and may still be placed."
+        } }
         form {
             (field("Bank reference to find", "bank_reference", &filter.bank_reference))
             (choice("Status", "status", &statuses, filter.status))
@@ -88,9 +97,10 @@ fn actions(api: &Api, order: &TreasuryOrder) -> Markup {
             decision_form(&order.id, |_| "")
         }
         (TreasuryStatus::Placed, _) | (TreasuryStatus::AwaitingIssuer, TreasuryKind::Funding) => {
-            html! {
-                form method="post" action={ (PATH) "/orders/" (order.id) "/cancel" } { button { "Cancel" } }
-            }
+            posting(
+                Some(format!("{PATH}/orders/{}/cancel", order.id)),
+                html! { button { "Cancel" } },
+            )
         }
         _ => html! {},
     }
@@ -111,35 +121,38 @@ fn order_form<'a>(typed: impl Fn(&str) -> &'a str) -> Markup {
     ];
     html! {
         h2 { "New order" }
-        form method="post" action={ (PATH) "/orders" } {
+        (posting(Some(format!("{PATH}/orders")), html! {
             input type="hidden" name="key" value=(new_key());
             label { "Kind" select name="kind" {
                 @for kind in ["funding", "redemption"] { option selected[typed("kind") == kind] { (kind) } }
             } }
             (inputs(&fields, typed))
             button { "Place the order" }
-        }
+        }))
     }
 }
 
 fn decision_form<'a>(id: &str, typed: impl Fn(&str) -> &'a str) -> Markup {
-    html! { form method="post" action={ (PATH) "/orders/" (id) } {
-        (inputs(&[("Transfer's id, or reason", "note")], &typed))
-        // With two buttons, the Enter key would press the first.
-        label { "Decision" select name="decision" required {
-            @for it in ["", "complete", "reject"] { option value=(it) selected[typed("decision") == it] { (it) } }
-        } }
-        button { "Decide" }
-    } }
+    posting(
+        Some(format!("{PATH}/orders/{id}")),
+        html! {
+            (inputs(&[("Transfer's id, or reason", "note")], &typed))
+            // With two buttons, the Enter key would press the first.
+            label { "Decision" select name="decision" required {
+                @for it in ["", "complete", "reject"] { option value=(it) selected[typed("decision") == it] { (it) } }
+            } }
+            button { "Decide" }
+        },
+    )
 }
 
 fn threshold_form<'a>(typed: impl Fn(&str) -> &'a str) -> Markup {
     html! {
         h2 { "Watch a balance" }
-        form method="post" action={ (PATH) "/thresholds" } {
+        (posting(Some(format!("{PATH}/thresholds")), html! {
             (inputs(&[("Customer to watch", "customer"), ("Asset to watch", "asset"), ("Threshold, or 0 for none", "below")], typed))
             button { "Save" }
-        }
+        }))
     }
 }
 
@@ -156,7 +169,30 @@ fn form<'a>(api: &'a Api, caller: &Caller, posted: &'a Posted) -> Reply<Form<'a>
 
 async fn place(api: Shared, caller: Caller, posted: Posted) -> Reply<Response> {
     let form = form(&api, &caller, &posted)?;
-    let [key, kind, issuer, customer, amount, asset, bank_reference] = posted.read([
+    let again = order_form(|it| posted.get(it));
+    let request = match read_order(&api, &posted) {
+        Ok(request) => request,
+        Err(error) => return Ok(form.not_done(error, again).await),
+    };
+    let act = Act::of_treasury(&request);
+    let Keyed { posted, is_repeat } = act.choose_key(&api, &caller, &posted).await?;
+    let form = Form {
+        posted: &posted,
+        ..form
+    };
+    match api
+        .treasury
+        .place(&caller.token, posted.get("key"), &request)
+        .await
+    {
+        Ok(_) if !is_repeat => Ok(form.done()),
+        Err(error) if error.code != ErrorCode::KeyReused => Ok(form.not_done(error, again).await),
+        _ => act.show_repeat(&form).await,
+    }
+}
+
+fn read_order(api: &Api, posted: &Posted) -> Reply<NewTreasuryOrder> {
+    let names = [
         "key",
         "kind",
         "issuer",
@@ -164,24 +200,19 @@ async fn place(api: Shared, caller: Caller, posted: Posted) -> Reply<Response> {
         "amount",
         "asset",
         "bank_reference",
-    ])?;
-    IdempotencyKey::check(key)?;
-    let placed = async {
-        let request = NewTreasuryOrder {
-            kind: serde_json::from_value(kind.into())
-                .map_err(|error| ErrorCode::BadRequest.because(error))?,
-            issuer: issuer.trim().into(),
-            customer: customer.trim().into(),
-            amount: read_amount(amount)?,
-            asset: asset.trim().to_uppercase(),
-            bank_reference: bank_reference.trim().into(),
-        };
-        (api.treasury.place(&caller.token, key, &request).await).map(drop)
-    };
-    let outcome = placed.await;
-    Ok(form
-        .saved_or(outcome, order_form(|it| posted.get(it)))
-        .await)
+    ];
+    let [_, kind, issuer, customer, amount, asset, bank_reference] =
+        posted.read(names)?.map(trimmed);
+    let asset = asset.to_uppercase();
+    Ok(NewTreasuryOrder {
+        kind: serde_json::from_value(kind.into())
+            .map_err(|error| ErrorCode::BadRequest.because(error))?,
+        issuer: issuer.into(),
+        customer: customer.into(),
+        amount: read_amount(amount, &asset, api.books.assets())?,
+        asset,
+        bank_reference: bank_reference.into(),
+    })
 }
 
 async fn decide(
@@ -219,7 +250,8 @@ async fn watch(api: Shared, caller: Caller, posted: Posted) -> Reply<Response> {
     let form = form(&api, &caller, &posted)?;
     let [customer, asset, below] = posted.read(["customer", "asset", "below"])?;
     let set = async {
-        let (asset, below) = (asset.trim().to_uppercase(), read_amount(below)?);
+        let asset = asset.trim().to_uppercase();
+        let below = read_amount(below, &asset, api.books.assets())?;
         let set = api
             .treasury
             .set_threshold(&caller.token, customer.trim(), &asset, &below);

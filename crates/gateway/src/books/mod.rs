@@ -48,6 +48,7 @@ pub mod tables;
 #[cfg(test)]
 mod tests;
 mod treasury;
+mod undecided;
 mod webhooks;
 mod working;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_books::records::{Key, Reason, TreasuryKind, TreasuryOrder, TreasuryState};
-use trellis_books::{Credential, Decision, Id};
+use trellis_books::{Credential, Decision};
 
 use super::Treasury;
 use crate::clock::now_ms;
@@ -30,7 +30,7 @@ impl Treasury {
         }
         let ordering =
             (self.orders).begin(token, key, PaymentKind::Payment, request, Duration::ZERO)?;
-        let id = Id::of(self.books.keys().tag("treasury order", key.as_bytes()));
+        let id = self.books.keys().id_of_treasury_key(key);
         let key = Key { id, ..ordering.key };
         let money =
             (self.books).with_assets(|assets| assets.parse(&request.amount, &request.asset));

@@ -55,6 +55,7 @@ const PHRASES: &[(&str, &str)] = &[
     ("POST /office/treasury/orders/%", "Asked to decide the treasury order {%}|: {decision}|, with the note {note}"),
     ("PUT /v1/treasury/thresholds/%/%", "Asked to set a threshold for {%}| to {below}"),
     ("POST /office/treasury/thresholds", "Asked to set a threshold| for {customer}| to {below} {asset}"),
+    ("gave a form its key", "Sent a form under the key {idempotency_key}"),
     ("ordered a payout", "Ordered a payout| of {amount} {asset}| from {from}"),
     ("looked up a payee", "Looked up the payee| {payee}"),
     ("looked up a payment request", "Looked up a payment request| of {customer}"),

@@ -1,0 +1,93 @@
+//! Orders that have no answer yet and may still pay. Staff must see those, or they order them again.
+
+use trellis_books::Flight;
+use trellis_books::records::{self, Destination, Order, Purpose, Record};
+use trellis_books::rows::Incoming;
+
+use super::Books;
+use super::tables::decode;
+use crate::error::Reply;
+use crate::model::{Review, TreasuryOrder, incoming_id};
+
+impl Books {
+    /// The amounts of the refunds of the incoming payment `id` that are on their way to the ledger.
+    pub async fn refunds_in_flight(&self, id: &str) -> Reply<Vec<String>> {
+        let records = self.records_in_flight().await?;
+        let orders = records.iter().filter_map(|record| match record {
+            Record::Deal(deal) => deal.order.as_ref(),
+            _ => None,
+        });
+        let refunds = orders.filter(|it| refunded_by(it).is_some_and(|of| incoming_id(of) == id));
+        Ok(Vec::from_iter(refunds.map(|it| {
+            self.assets().format(it.paid.asset, it.paid.amount)
+        })))
+    }
+
+    /// The open reviews of refunds of the payment `id`, which `customer` has received.
+    pub async fn refunds_in_review(&self, customer: &str, id: &str) -> Reply<Vec<Review>> {
+        let sql = "SELECT body FROM posted_reviews WHERE state IN ('screening', 'held')";
+        let mut session = self.database.read().await?;
+        let (bodies, mut own): (Vec<(String,)>, _) =
+            (session.query(sql, vec![]).await?, Vec::new());
+        for (body,) in bodies {
+            let review: records::Review = decode(&body)?;
+            if review.customer.as_str() == customer && review.key().is_some() {
+                own.push(review);
+            }
+        }
+        let mut shown = self.show_reviews(&mut session, &own).await?;
+        shown.retain(|it| it.proposal.subject["refund_of"] == id);
+        Ok(shown)
+    }
+
+    /// The new orders of this firm that are on their way to the ledger.
+    pub async fn treasury_orders_in_flight(&self) -> Reply<Vec<TreasuryOrder>> {
+        let records = self.records_in_flight().await?;
+        let placed = records.iter().filter_map(|record| match record {
+            Record::Treasury(it) if it.version == 0 && it.key.is_some() => {
+                Some(self.show_treasury_order(it))
+            }
+            _ => None,
+        });
+        Ok(placed.collect())
+    }
+
+    /// The refunds and treasury orders that any gateway on this database has sent, and that the books do not have yet.
+    async fn records_in_flight(&self) -> Reply<Vec<Record>> {
+        let sql = "SELECT body FROM flights WHERE ended IS NULL";
+        let mut session = self.database.turn().await?;
+        let bodies: Vec<(String,)> = session.query(sql, vec![]).await?;
+        session.commit().await?;
+        let (seeds, mut records) = (self.seeds().all(), Vec::new());
+        for (body,) in bodies {
+            let flight: Flight = decode(&body)?;
+            records.extend(
+                seeds
+                    .iter()
+                    .find_map(|it| flight.records(&it.account().view))
+                    .into_iter()
+                    .flatten(),
+            );
+        }
+        let unanswered = self.look(move |rows| {
+            let tables = &mut rows.tables;
+            let is_open = |record: &&Record| match record {
+                Record::Deal(deal) => (deal.order.as_ref()).is_some_and(|it| {
+                    refunded_by(it).is_some() && tables.answers.get(&it.key.id).is_none()
+                }),
+                Record::Treasury(it) => tables.treasury_orders.get(&it.id).is_none(),
+                _ => false,
+            };
+            Vec::from_iter(records.iter().filter(is_open).cloned())
+        });
+        unanswered.await
+    }
+}
+
+fn refunded_by(order: &Order) -> Option<Incoming> {
+    match (&order.to, order.purpose) {
+        (Destination::Refund { of, .. }, _) => Some(Incoming::Remittance(*of)),
+        (_, Some(Purpose::Refund(of))) => Some(Incoming::Order(of)),
+        _ => None,
+    }
+}
