@@ -4,9 +4,13 @@ mod cell;
 mod columns;
 mod error;
 mod freshness;
+mod guard;
 mod link;
 pub mod location;
+pub mod schema;
 mod session;
+mod sqlite_file;
+pub mod tallies;
 
 use std::fs::{self, OpenOptions, Permissions};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
@@ -21,9 +25,11 @@ pub use self::cell::{Cell, WrongCell};
 pub use self::columns::Columns;
 pub use self::error::{DatabaseError, Result};
 pub use self::freshness::{Freshness, Needed, Patience};
+use self::guard::{Guard, Place};
 use self::link::Hosts;
-use self::session::{Either, Pool, REPORT_TIME, STATEMENT_TIME};
+use self::session::{Either, MUST_BE_ADMITTED, Pool, REPORT_TIME, STATEMENT_TIME};
 pub use self::session::{Key, Param, Row, Session};
+use self::sqlite_file::SqliteFile;
 
 const GENERAL_CONNECTIONS: usize = 16;
 const REPORT_CONNECTIONS: usize = 2;
@@ -36,9 +42,10 @@ const ROW_CONNECTIONS: usize = 10;
 const BY_INDEX: &str = "SET LOCAL enable_seqscan = off; SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off;
     SET LOCAL enable_bitmapscan = off; SET LOCAL jit = off";
 /// Personal details must be on disk before a record names them. And a gateway that freezes or vanishes while it holds a lock
-/// must not stop the others.
+/// must not stop the others. The last setting tells the triggers that this is no restore.
 const FOR_WRITING: &str = "SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off';
-    SET LOCAL idle_in_transaction_session_timeout = '5s'; SET LOCAL tcp_user_timeout = '10s'; SET LOCAL client_min_messages = warning";
+    SET LOCAL idle_in_transaction_session_timeout = '5s'; SET LOCAL tcp_user_timeout = '10s'; SET LOCAL client_min_messages = warning;
+    SET LOCAL trellis.is_gateway = on";
 const BEGIN_SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 const POSTGRES_GREETING: &str = "SELECT extract(epoch FROM pg_postmaster_start_time())::text WHERE current_setting('transaction_read_only') = 'off'";
 const SQLITE_GREETING: &str = "PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA cache_size = -65536; PRAGMA journal_mode = WAL";
@@ -65,6 +72,9 @@ pub struct Database {
     reports: Pool,
     freshness: Arc<Freshness>,
     keeps_promises: bool,
+    place: Place,
+    guard: Arc<Guard>,
+    is_guarded: bool,
 }
 
 impl Database {
@@ -73,11 +83,12 @@ impl Database {
         if location::is_url(location) {
             return Database::postgres(location);
         }
+        let unusable = |error: std::io::Error| match error.kind() {
+            std::io::ErrorKind::StorageFull => sqlx::Error::Io(error),
+            _ => sqlx::Error::Configuration(error.into()),
+        };
         let file = |path: &str, greeting: &str| {
-            keep_private(path).map_err(|error| match error.kind() {
-                std::io::ErrorKind::StorageFull => sqlx::Error::Io(error),
-                _ => sqlx::Error::Configuration(error.into()),
-            })?;
+            keep_private(path).map_err(unusable)?;
             Ok::<_, DatabaseError>(Hosts::new(
                 vec![SqliteConnectOptions::new().filename(path)],
                 greeting,
@@ -102,6 +113,9 @@ impl Database {
             reports: open(&readers, REPORT_CONNECTIONS),
             freshness: Arc::default(),
             keeps_promises: true,
+            place: Place::File(SqliteFile::at(location).map_err(unusable)?),
+            guard: Arc::default(),
+            is_guarded: false,
         })
     }
 
@@ -117,6 +131,9 @@ impl Database {
             reports: open(REPORT_CONNECTIONS),
             freshness: Arc::default(),
             keeps_promises: true,
+            place: Place::Server,
+            guard: Arc::default(),
+            is_guarded: false,
         })
     }
 
@@ -143,6 +160,42 @@ impl Database {
             keeps_promises: false,
             ..self.clone()
         }
+    }
+
+    /// The same database, which begins no transaction unless it is admitted. The books have no other.
+    pub fn guarded(&self) -> Database {
+        Database {
+            is_guarded: true,
+            ..self.clone()
+        }
+    }
+
+    /// For checking it.
+    pub fn unguarded(&self) -> Database {
+        Database {
+            is_guarded: false,
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn guard(&self) -> &Guard {
+        &self.guard
+    }
+
+    pub(crate) fn place(&self) -> &Place {
+        &self.place
+    }
+
+    /// Commits the transaction that has admitted the database. SQLite's mark protects only what the main file has.
+    pub async fn commit_admission(&self, mut session: Session) -> Result<()> {
+        if let Place::File(file) = &self.place {
+            let checkpoint = "PRAGMA wal_checkpoint";
+            session.script("COMMIT").await?;
+            session.execute(checkpoint, vec![]).await?;
+            session.script(&self.writers_begin()).await?;
+            file.count_write(&mut session).await?;
+        }
+        session.commit().await
     }
 
     /// For short reads, all of which see the database as it was at the first.
@@ -184,7 +237,7 @@ impl Database {
              ON CONFLICT (id) DO UPDATE SET ledger = excluded.ledger, close_time_ms = excluded.close_time_ms
              WHERE (promise.close_time_ms, promise.ledger) < (excluded.close_time_ms, excluded.ledger)"
         );
-        let (session, _) = Session::open(&self.promises, &sql, STATEMENT_TIME).await?;
+        let (session, _) = self.open(&self.promises, &sql, STATEMENT_TIME).await?;
         session.commit().await?;
         self.freshness.note_promise(ledger);
         Ok(())
@@ -223,20 +276,78 @@ impl Database {
 
     /// A transaction on the tables `turn` and `flights`.
     pub async fn turn(&self) -> Result<Session> {
-        self.begin_writing(&self.turns).await
+        let begin = self.writers_begin();
+        Ok(self.open(&self.turns, &begin, STATEMENT_TIME).await?.0)
     }
 
     fn writers_begin(&self) -> String {
         match self.is_postgres() {
-            true => format!("BEGIN ISOLATION LEVEL READ COMMITTED; {BY_INDEX}; {FOR_WRITING}"),
+            true => format!(
+                "BEGIN ISOLATION LEVEL READ COMMITTED; {BY_INDEX}; {FOR_WRITING}{}",
+                self.condition()
+            ),
             false => "BEGIN IMMEDIATE".into(),
         }
     }
 
+    /// It goes in the script that begins a transaction in PostgreSQL, and so takes no round trip.
+    fn condition(&self) -> String {
+        match self.is_guarded {
+            true => format!("; SELECT '' WHERE NOT {MUST_BE_ADMITTED}"),
+            false => String::new(),
+        }
+    }
+
+    async fn open(
+        &self,
+        pool: &Pool,
+        begin: &str,
+        time_limit: Duration,
+    ) -> Result<(Session, Option<String>)> {
+        if self.is_guarded {
+            self.guard.check()?;
+        }
+        if let Place::File(file) = &self.place {
+            file.keep_log().await?;
+        }
+        let (mut session, given) = match Session::open(pool, begin, time_limit).await {
+            Err(error) if self.is_guarded && error.is_unadmitted() => {
+                return Err(self.guard.miss());
+            }
+            opened => opened?,
+        };
+        session.is_guarded = self.is_guarded;
+        Ok((session, given))
+    }
+
+    /// The same for a transaction that, in SQLite, uses the main file.
+    async fn open_books(
+        &self,
+        pool: &Pool,
+        begin: &str,
+        time_limit: Duration,
+    ) -> Result<(Session, Option<String>)> {
+        let (mut session, given) = self.open(pool, begin, time_limit).await?;
+        match self.guarded_file() {
+            Some(file) if !file.has_its_mark(&mut session).await? => Err(self.guard.miss()),
+            _ => Ok((session, given)),
+        }
+    }
+
+    fn guarded_file(&self) -> Option<&SqliteFile> {
+        match &self.place {
+            Place::File(file) if self.is_guarded => Some(file),
+            _ => None,
+        }
+    }
+
     async fn begin_writing(&self, pool: &Pool) -> Result<Session> {
-        Ok(Session::open(pool, &self.writers_begin(), STATEMENT_TIME)
-            .await?
-            .0)
+        let begin = self.writers_begin();
+        let (mut session, _) = self.open_books(pool, &begin, STATEMENT_TIME).await?;
+        if let Some(file) = self.guarded_file() {
+            file.count_write(&mut session).await?;
+        }
+        Ok(session)
     }
 
     async fn begin_patiently(
@@ -276,12 +387,14 @@ impl Database {
         reads_promise: bool,
     ) -> Result<(Session, Option<u64>)> {
         let begin = match self.is_postgres() {
-            true => format!("{BEGIN_SNAPSHOT}; {settings}"),
+            true => format!("{BEGIN_SNAPSHOT}; {settings}{}", self.condition()),
             false => "BEGIN".into(),
         };
         let since_ms = self.freshness.close_time_ms();
         let needed = match self.freshness.needed() {
-            Needed::Nothing => return Ok((Session::open(pool, &begin, time_limit).await?.0, None)),
+            Needed::Nothing => {
+                return Ok((self.open_books(pool, &begin, time_limit).await?.0, None));
+            }
             Needed::Unknown => return Err(DatabaseError::Behind),
             Needed::Ledger(needed) => needed,
         };
@@ -294,7 +407,7 @@ impl Database {
         };
         // With `||`, PostgreSQL would parse a function for each number.
         let begin = format!("{begin}; SELECT concat(ledger, ' ', {promised}) FROM posted_head");
-        let (session, found) = Session::open(pool, &begin, time_limit).await?;
+        let (session, found) = self.open_books(pool, &begin, time_limit).await?;
         let read = |found: String| {
             let (ledger, promised) = found.split_once(' ')?;
             ledger.parse().ok().zip(promised.parse().ok())

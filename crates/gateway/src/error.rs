@@ -206,7 +206,7 @@ impl From<DatabaseError> for ApiError {
     fn from(error: DatabaseError) -> ApiError {
         if matches!(error, DatabaseError::Moved) {
             return ErrorCode::Paused.because(error);
-        } else if matches!(error, DatabaseError::Behind) {
+        } else if matches!(error, DatabaseError::Behind | DatabaseError::NotWhole(_)) {
             return ErrorCode::TryLater.because(error);
         } else if error.is_outside_encoding() {
             return ErrorCode::BadRequest.because(

@@ -2,9 +2,9 @@
 //! details, the audit log, or history from before an upgrade.
 
 use crate::SetupError;
-use crate::books::setup_transaction;
+use crate::books::{admit, setup_transaction};
 use crate::config::Config;
-use crate::database::{Cell, Database, DatabaseError, Result, Session};
+use crate::database::{Cell, Database, DatabaseError, Result, Session, tallies};
 
 const ROWS_AT_ONCE: u64 = 2_000;
 
@@ -23,13 +23,14 @@ pub async fn move_books(config: &Config, url: &str) -> std::result::Result<(), S
     if file.is_postgres() {
         return refuse("books can move only from an SQLite file to a postgres:// URL");
     }
+    refuse_moved_books(&file).await?;
     let mut target = setup_transaction(&server).await?.without_haste().await?;
     if target.has_table("_sqlx_migrations").await? {
         return refuse("that database holds books already; give an empty one");
     }
     target.migrate().await?;
     // It excludes all writers meanwhile.
-    let mut source = file.transaction().await?;
+    let mut source = admit(&file).await?;
     copy(&mut source, &mut target).await?;
     target.commit().await?;
     // A gateway that is left running on the file can then neither read, post, nor add to the audit log.
@@ -50,9 +51,10 @@ pub async fn refuse_moved_books(database: &Database) -> Result<()> {
 }
 
 async fn copy(source: &mut Session, target: &mut Session) -> Result<()> {
-    let tables = r#"SELECT name, (SELECT group_concat(printf('%Q, "%w"', name, name)) FROM pragma_table_info(tables.name))
-        FROM sqlite_schema AS tables WHERE type = 'table' AND name NOT GLOB '*sql*' ORDER BY rowid"#;
-    for (table, fields) in source.query::<(String, String)>(tables, vec![]).await? {
+    let fields =
+        r#"SELECT group_concat(printf('%Q, "%w"', name, name)) FROM pragma_table_info($1)"#;
+    for tallies::Tallied(table) in tallies::tables(source, i64::MAX) {
+        let (fields,): (String,) = source.one(fields, vec![table.into()]).await?;
         let read = format!(
             "SELECT json_group_array(json_object({fields})) AS json, MAX(position) AS last
              FROM (SELECT rowid AS position, * FROM {table} WHERE rowid >= $1 ORDER BY rowid LIMIT {ROWS_AT_ONCE})"

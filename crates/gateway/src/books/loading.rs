@@ -35,7 +35,11 @@ pub async fn with_rows<T>(
 }
 
 pub async fn read_head(session: &mut Session) -> Result<Head> {
-    let (body,): (String,) = session.one("SELECT body FROM posted_head", vec![]).await?;
+    let sql = format!(
+        "SELECT body FROM {HEAD} WHERE {}",
+        session.is_still_admitted()
+    );
+    let (body,): (String,) = session.one(&sql, vec![]).await?;
     decode(&body)
 }
 
@@ -51,9 +55,10 @@ pub fn wanted(tables: &Tables) -> Vec<Wanted> {
 
 /// The rows that exist, and the head that they belong to.
 pub async fn fetch(session: &mut Session, wanted: &[Wanted]) -> Result<Vec<Found>> {
-    let mut found = Vec::new();
+    let (mut found, is_admitted) = (Vec::new(), session.is_still_admitted());
+    let head = format!("SELECT '{HEAD}', body FROM {HEAD} WHERE {is_admitted}");
     for part in wanted.chunks(ROWS_IN_A_STATEMENT) {
-        let (mut sql, mut params) = (format!("SELECT '{HEAD}', body FROM {HEAD}"), Vec::new());
+        let (mut sql, mut params) = (head.clone(), Vec::new());
         for rows in part.chunk_by(|left, right| left.0 == right.0) {
             params.push(Param::Texts(rows.iter().map(|it| it.1.clone()).collect()));
             let (table, is_listed) = (rows[0].0, session.is_among(params.len()));

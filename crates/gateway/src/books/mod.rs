@@ -5,6 +5,7 @@
 
 mod absence;
 mod addresses;
+mod admission;
 mod alarms;
 mod audit;
 mod audit_chain;
@@ -49,6 +50,7 @@ pub mod tables;
 mod tests;
 mod treasury;
 mod undecided;
+mod untallied;
 mod webhooks;
 mod working;
 
@@ -58,6 +60,7 @@ use std::sync::Arc;
 use tokio::task::JoinSet;
 use trellis_ledger::{Genesis, Hash, PublicKey};
 
+pub use self::admission::{admit, setup_transaction};
 pub use self::audit::phrases::phrase_of;
 pub use self::audit::search::AuditFilter;
 use self::audit_chain::AuditLog;
@@ -72,7 +75,7 @@ use self::looking::Lookups;
 pub use self::memory::Trust;
 use self::memory::{Progress, Proven, Sieve};
 pub use self::news::Happenings;
-pub use self::opening::{Opening, Owner, setup_transaction};
+pub use self::opening::{Opening, Owner};
 pub use self::payments::payee_in;
 pub use self::refusals::{RefusalFilter, RefusalPage};
 pub use self::remittances::{

@@ -8,6 +8,7 @@ use trellis_books::rows::Head;
 use trellis_ledger::{Genesis, Hash};
 
 use super::Books;
+use super::admission::admit;
 use super::audit_chain::AuditLog;
 use super::details::Details;
 use super::loading::read_head;
@@ -73,15 +74,16 @@ impl Books {
         owner: Owner,
         opening: impl AsyncFnOnce(&Seeds) -> Result<Opening, SetupError>,
     ) -> Result<Books, SetupError> {
-        let mut session = migrate(&database).await?;
+        let mut session = admit(&database).await?;
         let is_founded = is_founded(&mut session).await?;
-        session.commit().await?;
+        database.commit_admission(session).await?;
         if !is_founded {
             let opening = opening(&owner.seeds).await?;
-            let mut session = migrate(&database).await?;
+            let mut session = admit(&database).await?;
             found(&mut session, &owner.firm, &owner.seeds.first(), &opening).await?;
-            session.commit().await?;
+            database.commit_admission(session).await?;
         }
+        let database = database.guarded();
         let mut session = database.read().await?;
         let sql = "SELECT firm, gateway_key, genesis FROM network";
         let (firm, key, genesis): (String, String, String) = session.one(sql, vec![]).await?;
@@ -130,13 +132,6 @@ impl Books {
     }
 }
 
-/// Brings the schema up to date, in a transaction that excludes other gateways that are starting, before there is a row to lock.
-pub(super) async fn migrate(database: &Database) -> database::Result<Session> {
-    let mut session = setup_transaction(database).await?;
-    session.migrate().await?;
-    Ok(session)
-}
-
 async fn is_founded(session: &mut Session) -> database::Result<bool> {
     let row: Option<()> = session.first("SELECT 1 FROM posted_head", vec![]).await?;
     Ok(row.is_some())
@@ -166,12 +161,4 @@ pub(super) async fn found(
     save_assets(session, &rulebook).await?;
     let head = json!({ "id": 0, "ledger": head.last.sequence, "body": encode(head) });
     session.insert("posted_head", &[head]).await
-}
-
-/// It excludes other gateways that are starting, before there is a row to lock.
-pub async fn setup_transaction(database: &Database) -> database::Result<Session> {
-    let mut session = database.transaction().await?;
-    let lock = session.either("SELECT 1 FROM pg_advisory_xact_lock(5526092)", "SELECT 1");
-    session.execute(lock, vec![]).await?;
-    Ok(session)
 }

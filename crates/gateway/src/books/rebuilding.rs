@@ -3,7 +3,7 @@
 use trellis_books::DAY_MS;
 use trellis_books::rows::{BaseSeen, Head};
 
-use super::opening::{found, migrate};
+use super::opening::found;
 use super::saving::lock_head;
 use super::tables::{self, Stored, decode};
 use super::{Books, Opening, Trust};
@@ -11,11 +11,9 @@ use crate::database::{Result, Session};
 
 impl Books {
     /// For a database that has been emptied under a running gateway.
-    pub(crate) async fn found_again(&self) -> Result<()> {
+    pub(super) async fn found_again(&self, session: &mut Session) -> Result<()> {
         let opening = self.opening_of(&self.postings().borrow());
-        let mut session = migrate(&self.database).await?;
-        found(&mut session, &self.firm, &self.keys, &opening).await?;
-        session.commit().await
+        found(session, &self.firm, &self.keys, &opening).await
     }
 
     /// Forgets all that follows from ledgers. Personal details, the audit log and history from before the base stay.

@@ -10,6 +10,11 @@ const PASSING_SQLSTATES: [&str; 7] = ["08", "25", "40", "53", "55", "57", "58"];
 const PASSING_SQLITE_CODES: [u16; 6] = [5, 6, 7, 10, 13, 15];
 const TLS_HINT: &str = "; a server on another machine must show a certificate for its name. Add ?sslrootcert=FILE to the \
     URL for your own authority, or ?sslmode=disable if you trust the network with the customers' money";
+const FILE_HINT: &str = "; stop the gateway, delete the files beside it whose names end in -wal and -shm, and then copy a \
+    backup over it. See docs/gateway/restores.md";
+/// What `books_must_be_admitted` raises, a missing table, and a missing function.
+const UNADMITTED_SQLSTATES: [&str; 3] = ["55T01", "42P01", "42883"];
+const SQLITE_CORRUPT: &str = "11";
 
 #[derive(Debug, thiserror::Error)]
 pub enum DatabaseError {
@@ -29,6 +34,12 @@ pub enum DatabaseError {
     Moved,
     #[error("the books are catching up with the ledger")]
     Behind,
+    #[error(
+        "the database does not hold whole books: {0}. A restore may be under way; if none is, see docs/gateway/restores.md"
+    )]
+    NotWhole(String),
+    #[error("the SQLite file does not hold whole books: {0}{FILE_HINT}")]
+    DamagedFile(String),
 }
 
 fn hint(error: &sqlx::Error) -> &'static str {
@@ -36,6 +47,9 @@ fn hint(error: &sqlx::Error) -> &'static str {
         sqlx::Error::Tls(_) => TLS_HINT,
         // That is how a certificate is refused.
         sqlx::Error::Io(error) if error.kind() == std::io::ErrorKind::InvalidData => TLS_HINT,
+        sqlx::Error::Database(error) if error.code().as_deref() == Some(SQLITE_CORRUPT) => {
+            FILE_HINT
+        }
         _ => "",
     }
 }
@@ -56,9 +70,9 @@ impl From<serde_json::Error> for DatabaseError {
 }
 
 impl DatabaseError {
-    /// As in a PostgreSQL database that has been emptied.
-    pub fn is_missing_table(&self) -> bool {
-        matches!(self, Self::Driver(sqlx::Error::Database(error)) if error.code().as_deref() == Some("42P01"))
+    /// For the script that begins a guarded transaction in PostgreSQL.
+    pub(super) fn is_unadmitted(&self) -> bool {
+        matches!(self, Self::Driver(sqlx::Error::Database(error)) if error.code().is_some_and(|it| UNADMITTED_SQLSTATES.contains(&&*it)))
     }
 
     /// Only books that were made before PostgreSQL had to be in UTF8 can lack a character.
@@ -85,6 +99,7 @@ impl DatabaseError {
             )
             | Self::Silent
             | Self::ReadOnly
+            | Self::NotWhole(_)
             | Self::Behind => true,
             _ => false,
         }

@@ -21,6 +21,8 @@ use super::link::{self, Driver, Link, in_time};
 /// How long a statement may take, unless it is part of a report.
 pub const STATEMENT_TIME: Duration = Duration::from_secs(30);
 pub const REPORT_TIME: Duration = Duration::from_secs(3_600);
+/// A condition for PostgreSQL, which fails its statement unless it holds.
+pub const MUST_BE_ADMITTED: &str = "books_must_be_admitted()";
 
 /// A record that can be read from both databases, as `#[derive(sqlx::FromRow)]` makes it.
 pub trait Row: for<'r> FromRow<'r, PgRow> + for<'r> FromRow<'r, SqliteRow> + Send + Unpin {}
@@ -69,6 +71,7 @@ pub struct Session {
     time_limit: Duration,
     /// If each statement commits by itself, what begins the next one's transaction.
     pub(super) begin_again: Option<String>,
+    pub(super) is_guarded: bool,
 }
 
 impl Link<PgConnection> {
@@ -118,6 +121,7 @@ impl Session {
                 link,
                 time_limit,
                 begin_again: None,
+                is_guarded: false,
             },
             given,
         ))
@@ -166,6 +170,24 @@ impl Session {
         Ok(self.first::<()>(sql, vec![name.into()]).await?.is_some())
     }
 
+    pub async fn finds(&mut self, sql: &str) -> Result<bool> {
+        Ok(self.first::<()>(sql, vec![]).await?.is_some())
+    }
+
+    /// `rows` is a table, which a `WHERE` may follow.
+    pub async fn has_rows(&mut self, rows: &str) -> Result<bool> {
+        self.finds(&format!("SELECT 1 FROM {rows} LIMIT 1")).await
+    }
+
+    /// A condition that fails its statement if a table has been replaced since the transaction began. No snapshot of
+    /// PostgreSQL hides that: the table would just seem empty.
+    pub fn is_still_admitted(&self) -> &'static str {
+        match self.is_guarded {
+            true => self.either(MUST_BE_ADMITTED, "true"),
+            false => "true",
+        }
+    }
+
     /// For a transaction that goes through whole tables, or waits for something else meanwhile.
     pub async fn without_haste(mut self) -> Result<Session> {
         let sql =
@@ -173,25 +195,6 @@ impl Session {
             UNION SELECT set_config('idle_in_transaction_session_timeout', '1h', true)";
         self.execute(self.either(sql, "SELECT 1"), vec![]).await?;
         Ok(self.unhurried())
-    }
-
-    /// Brings the schema up to date. New books need a database that can hold every name.
-    pub async fn migrate(&mut self) -> Result<()> {
-        let sql = "SELECT current_setting('server_encoding')
-            WHERE current_setting('server_encoding') <> 'UTF8' AND to_regclass('_sqlx_migrations') IS NULL";
-        if self.either(true, false)
-            && let Some((encoding,)) = self.first::<(String,)>(sql, vec![]).await?
-        {
-            return Err(DatabaseError::Unfit(format!(
-                "its encoding is {encoding}; create it with ENCODING 'UTF8'"
-            )));
-        }
-        // Never change a file that has been released: sqlx refuses books that were made with another text.
-        let migrations = self.either(
-            sqlx::migrate!("migrations/postgres"),
-            sqlx::migrate!("migrations/sqlite"),
-        );
-        self.apply(migrations).await
     }
 
     pub async fn apply(&mut self, mut migrations: sqlx::migrate::Migrator) -> Result<()> {

@@ -43,7 +43,7 @@ use self::waiting::Waiting;
 use crate::books::{Books, Trust};
 use crate::clock::Pulse;
 use crate::config::Config;
-use crate::database::{self, Needed};
+use crate::database::{DatabaseError, Needed};
 use crate::metrics::Metrics;
 
 /// Seals reach a node a little after it has closed a ledger.
@@ -51,8 +51,6 @@ const SEALS_POLL: Duration = Duration::from_millis(10);
 /// How long after a node has shown a ledger the books should have it. It allows for the seals to cross an ocean.
 const HEAD_START: Duration = Duration::from_millis(200);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
-/// A database that has lacked its tables for this long is not in the middle of a restore.
-const EMPTY_TIME: Duration = Duration::from_secs(10);
 const READ_AHEAD_LEDGERS: usize = 32;
 
 /// Consecutive ledgers that seals have proved.
@@ -99,6 +97,8 @@ impl Follower {
                 }
             });
         }
+        let books = follower.books.clone();
+        tasks.spawn(async move { books.keep_admitted().await });
         tasks.spawn(async move { follower.keep_pulse().await });
         let Some(Err(failure)) = tasks.join_next().await else {
             unreachable!("tasks never return")
@@ -120,6 +120,9 @@ impl Follower {
             match error {
                 FollowError::Quiet | FollowError::Overtaken | FollowError::Elsewhere => {}
                 FollowError::Stopped => sleep(10 * PAUSE_AFTER_FAILURE).await,
+                FollowError::Database(DatabaseError::NotWhole(_)) => {
+                    sleep(PAUSE_AFTER_FAILURE).await
+                }
                 error => {
                     tracing::warn!(node = node.url(), %error, "stopped following a node");
                     self.metrics.follower_failures.inc();
@@ -172,7 +175,7 @@ impl Follower {
 
     async fn follow(&self, place: usize, node: &Client) -> Result<Infallible, FollowError> {
         let mut announced = self.announced.lock().await;
-        let (head, trust) = self.bookmark().await?;
+        let (head, trust) = self.books.bookmark().await?;
         let last = head.last.sequence;
         *announced = last;
         drop(announced);
@@ -189,22 +192,6 @@ impl Follower {
         tokio::select! {
             never = download => never,
             failed = self.prove_and_post(place, node, &mut chain, waiting) => failed,
-        }
-    }
-
-    async fn bookmark(&self) -> database::Result<(Arc<Head>, Trust)> {
-        let began = Instant::now();
-        loop {
-            match self.books.bookmark().await {
-                Err(error) if error.is_missing_table() => sleep(PAUSE_AFTER_FAILURE).await,
-                found => return found,
-            }
-            if began.elapsed() >= EMPTY_TIME {
-                tracing::warn!(
-                    "the database has been emptied, so the books are rebuilt from the ledger"
-                );
-                self.books.found_again().await?;
-            }
         }
     }
 

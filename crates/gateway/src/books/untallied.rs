@@ -1,0 +1,94 @@
+//! Whether books from before tallies are whole. Only their own rows can say, by what one table implies of another.
+
+use std::collections::BTreeMap;
+
+use trellis_books::rows::{Head, Stage};
+use trellis_ledger::AssetId;
+
+use super::loading::read_head;
+use crate::database::schema::lacks;
+use crate::database::{Cell, Result, Session};
+
+/// History from before an upgrade to accounts implies nothing.
+const POSTED: &str = "posted_entries WHERE ledger > (SELECT MIN(ledger) FROM posted_events)";
+
+pub async fn check(session: &mut Session) -> Result<()> {
+    // A dump loads its tables by their names, and this is the last that always has a row.
+    let mut needed = vec!["webhook_cursor"];
+    for (table, sign) in [
+        ("posted_head", "network"),
+        ("posted_head", "posted_bases"),
+        ("network", "posted_head"),
+        ("assets", "posted_balances"),
+        ("posted_customers", "posted_addresses"),
+        ("posted_payouts", "posted_payout_parts"),
+        ("posted_answers", "posted_refusals"),
+        ("posted_answers", &format!("{POSTED} AND kind = 'payment'")),
+        (
+            "posted_received",
+            &format!("{POSTED} AND kind = 'remittance_received'"),
+        ),
+        (
+            "posted_claims",
+            &format!("{POSTED} AND kind = 'refund_sent'"),
+        ),
+        (
+            "posted_reviews",
+            &format!("{POSTED} AND review IS NOT NULL"),
+        ),
+        ("posted_days", POSTED),
+    ] {
+        if !session.has_rows(table).await? && session.has_rows(sign).await? {
+            needed.push(table);
+        }
+    }
+    if session.has_rows("posted_head").await? {
+        let head = read_head(session).await?;
+        needed.extend(implied_by(&head));
+        check_totals(session, &head).await?;
+    }
+    for table in needed {
+        if !session.has_rows(table).await? {
+            return lacks(format!("the table {table} is empty"));
+        }
+    }
+    Ok(())
+}
+
+fn implied_by(head: &Head) -> impl Iterator<Item = &'static str> + use<> {
+    let signs = [
+        ("posted_bases", head.stage == Stage::Live),
+        ("posted_settings", head.policy_changed > 0),
+        ("posted_transfers", !head.open.is_empty()),
+        (
+            "posted_deposits",
+            head.totals.values().any(|it| it.unswept > 0),
+        ),
+    ];
+    (signs.into_iter()).filter_map(|(table, is_implied)| is_implied.then_some(table))
+}
+
+async fn check_totals(session: &mut Session, head: &Head) -> Result<()> {
+    #[derive(sqlx::FromRow)]
+    struct Total {
+        #[sqlx(try_from = "Cell")]
+        asset: AssetId,
+        #[sqlx(try_from = "Cell")]
+        total: i128,
+    }
+    let sql = "SELECT COUNT(*) FROM posted_addresses";
+    let (addresses,): (i64,) = session.one(sql, vec![]).await?;
+    if addresses.unsigned_abs() != head.addresses {
+        return lacks("the table posted_addresses does not match posted_head".into());
+    }
+    let sum = session.sum("true");
+    let sql = format!("SELECT asset, {sum} AS total FROM posted_balances GROUP BY asset");
+    let mut left = BTreeMap::from_iter(head.totals.iter().map(|(asset, it)| (*asset, it.balances)));
+    for Total { asset, total } in session.query(&sql, vec![]).await? {
+        *left.entry(asset).or_default() -= total;
+    }
+    match left.values().all(|it| *it == 0) {
+        true => Ok(()),
+        false => lacks("the table posted_balances does not match posted_head".into()),
+    }
+}
