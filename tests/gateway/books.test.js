@@ -40,7 +40,9 @@ before(async () => {
 after(() => site?.close());
 
 test("both databases have the same tables, views and columns", async () => {
-  const columns = async (kind) => (await firms[kind].database.query(COLUMNS[kind])).map(({ name }) => name).sort();
+  // Each has its own way to notice a restore, and `move` copies none of that.
+  const isShared = (name) => !/^(admission|untallied)\./.test(name);
+  const columns = async (kind) => (await firms[kind].database.query(COLUMNS[kind])).map(({ name }) => name).filter(isShared).sort();
   assert.deepEqual(await columns("SQLite"), await columns("PostgreSQL"));
 });
 

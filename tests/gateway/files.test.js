@@ -6,6 +6,7 @@ import { readFile, readdir, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
+import { TRELLIS } from "../devnet.js";
 import { Firm } from "./firms.js";
 import { Site, eventually, run, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 
@@ -136,6 +137,29 @@ test("a PostgreSQL server beyond loopback must prove its name, unless the URL sa
   for (const server of [plain, secure]) await refuses(openBooks(await init(afar(server))), /must show a certificate/);
   assert.match(await openBooks(await init(`${afar(secure)}?sslrootcert=${certificate}`)), /ann,trl1/);
   assert.match(await openBooks(await init(`${afar(plain)}?sslmode=disable`)), /ann,trl1/);
+});
+
+test("an authority that the URL names is the only one, and otherwise the system's count (bug 423)", async () => {
+  async function certify(name) {
+    const [key, certificate] = ["key", "crt"].map((ending) => join(site.folder, `${name}.${ending}`));
+    const names = ["-subj", `/CN=${name}`, "-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=critical,CA:FALSE"];
+    await run("openssl", ["req", "-x509", "-newkey", "rsa:2048", "-nodes", ...names, "-keyout", key, "-out", certificate]);
+    if (process.getuid() === 0) await run("chown", ["postgres", key]);
+    return { key, certificate };
+  }
+  const [shown, other] = await Promise.all(["shown", "other"].map(certify));
+  const { location } = await startPostgres(site, "pinned", ["ssl=on", `ssl_cert_file=${shown.certificate}`, `ssl_key_file=${shown.key}`]);
+  const env = { ...process.env, SSL_CERT_FILE: shown.certificate };
+  const connects = async (query) => {
+    const config = await init(`${location.replace(/postgres$/, "absent")}?${query}`);
+    // Only a server that was trusted gets to say that.
+    return run(TRELLIS, ["gateway", "alarms", config], { env }).catch(({ stderr }) => /"absent" does not exist/.test(stderr));
+  };
+  for (const mode of ["prefer", "require", "verify-ca", "verify-full"]) {
+    const tried = [await connects(`sslmode=${mode}&sslrootcert=${shown.certificate}`), await connects(`sslmode=${mode}&sslrootcert=${other.certificate}`)];
+    assert.deepEqual(tried, [true, false], mode);
+  }
+  assert.equal(await connects("sslmode=verify-full"), true);
 });
 
 test("new books need a database that can hold every name", async () => {

@@ -61,7 +61,7 @@ const SQLITE_FLIGHTS_GREETING: &str =
 const SQLITE_PROMISE_GREETING: &str = "PRAGMA promise.synchronous = NORMAL; PRAGMA promise.journal_mode = WAL;
     CREATE TABLE IF NOT EXISTS promise.promise (id INTEGER PRIMARY KEY, ledger INTEGER NOT NULL, close_time_ms INTEGER NOT NULL)";
 
-/// Each kind of work has its own connections, so that payments never queue for one behind reports.
+/// Each kind of work has its own share of the connections, so that payments never queue for one behind reports.
 #[derive(Clone)]
 pub struct Database {
     writers: Pool,

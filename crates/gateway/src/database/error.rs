@@ -4,8 +4,8 @@ use sqlx::migrate::MigrateError;
 use sqlx::sqlite::SqliteError;
 
 /// A broken connection, a standby that is still read-only, a conflict, a full disk or too many clients, a lock, a server
-/// that is starting or stopping, and an error of its system.
-const PASSING_SQLSTATES: [&str; 7] = ["08", "25", "40", "53", "55", "57", "58"];
+/// that is starting or stopping, an error of its system, and a database or a table that a restore has yet to make.
+const PASSING_SQLSTATES: [&str; 9] = ["08", "25", "40", "53", "55", "57", "58", "3D000", "42P01"];
 /// Busy, locked, out of memory, an error of the disk, a full disk, and a race for a lock.
 const PASSING_SQLITE_CODES: [u16; 6] = [5, 6, 7, 10, 13, 15];
 const TLS_HINT: &str = "; a server on another machine must show a certificate for its name. Add ?sslrootcert=FILE to the \
@@ -70,14 +70,22 @@ impl From<serde_json::Error> for DatabaseError {
 }
 
 impl DatabaseError {
+    fn has_code(&self, codes: &[&str]) -> bool {
+        matches!(self, Self::Driver(sqlx::Error::Database(error)) if error.code().is_some_and(|it| codes.contains(&&*it)))
+    }
+
     /// For the script that begins a guarded transaction in PostgreSQL.
     pub(super) fn is_unadmitted(&self) -> bool {
-        matches!(self, Self::Driver(sqlx::Error::Database(error)) if error.code().is_some_and(|it| UNADMITTED_SQLSTATES.contains(&&*it)))
+        self.has_code(&UNADMITTED_SQLSTATES)
+    }
+
+    pub(super) fn is_too_many_connections(&self) -> bool {
+        self.has_code(&["53300"])
     }
 
     /// Only books that were made before PostgreSQL had to be in UTF8 can lack a character.
     pub fn is_outside_encoding(&self) -> bool {
-        matches!(self, Self::Driver(sqlx::Error::Database(error)) if error.code().as_deref() == Some("22P05"))
+        self.has_code(&["22P05"])
     }
 
     /// Whether it comes of the database's present state, and not of how the gateway is set up.

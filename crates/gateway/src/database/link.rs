@@ -6,11 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::select_ok;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use sqlx::{AssertSqlSafe, Connection, PgConnection, Row, SqliteConnection};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::error::{DatabaseError, Result};
 
@@ -18,6 +18,12 @@ use super::error::{DatabaseError, Result};
 const WAIT_TIME: Duration = Duration::from_secs(6);
 /// The host that was the primary last has this long before the others are tried too.
 const HEAD_START: Duration = Duration::from_millis(250);
+/// A login may take this long. Only the first is waited for, so that a host that hangs hides no new primary.
+const LOGIN_TIME: Duration = Duration::from_secs(15);
+/// How many logins go on after their requests have given up.
+const LATE_LOGINS: usize = 8;
+/// While the server takes no more connections, a request waits this long for one of the gateway's own before it asks again.
+const FULL_SERVER_PAUSE: Duration = Duration::from_secs(1);
 
 pub async fn in_time<T, E>(
     limit: Duration,
@@ -56,48 +62,143 @@ macro_rules! driver {
 driver!(PgConnection, Duration::from_secs(2));
 driver!(SqliteConnection, WAIT_TIME);
 
-/// The hosts of one database, which all of its pools share.
+/// A connection, and its server's name.
+type Named<C> = (C, String);
+
+/// The hosts of one database, and the connections that are idle. All of its pools share those, so that none keeps a connection
+/// that another needs.
 pub struct Hosts<C: Driver> {
     options: Vec<C::Options>,
     /// Sets up a new connection. It gives a name for this run of the server, or no row if the server cannot be written to.
     greeting: String,
     /// The place and the name of the one that took the last connection.
     primary: watch::Sender<(usize, String)>,
+    idle: Mutex<Vec<Named<C>>>,
+    given_back: Notify,
+    late_logins: Arc<Semaphore>,
 }
 
 impl<C: Driver> Hosts<C> {
     pub fn new(options: Vec<C::Options>, greeting: &str) -> Arc<Hosts<C>> {
-        let (greeting, primary) = (greeting.into(), watch::Sender::default());
         Arc::new(Hosts {
             options,
-            greeting,
-            primary,
+            greeting: greeting.into(),
+            primary: watch::Sender::default(),
+            idle: Mutex::default(),
+            given_back: Notify::new(),
+            late_logins: Semaphore::new(LATE_LOGINS).into(),
         })
     }
 
-    async fn connect(&self) -> Result<(C, String)> {
-        let last = self.primary.borrow().0;
-        let attempt = |place: usize| async move {
-            if place != last {
-                sleep(HEAD_START).await;
+    async fn connect(self: &Arc<Self>) -> Result<Named<C>> {
+        let last = self.primary.borrow().clone();
+        let attempts = (0..self.options.len()).map(|place| self.attempt(place, &last));
+        let (mut attempts, mut failure) = (
+            FuturesUnordered::from_iter(attempts),
+            DatabaseError::ReadOnly,
+        );
+        while let Some(attempt) = attempts.next().await {
+            match attempt {
+                Ok((place, named)) => {
+                    self.primary.send_replace((place, named.1.clone()));
+                    return Ok(named);
+                }
+                // That says nothing of why the primary has failed.
+                Err(DatabaseError::ReadOnly) => {}
+                Err(error) => failure = error,
             }
-            let mut connection = C::connect_with(&self.options[place]).await?;
-            let name = connection.script(&self.greeting).await?;
-            Ok::<_, DatabaseError>((connection, (place, name.ok_or(DatabaseError::ReadOnly)?)))
+        }
+        Err(failure)
+    }
+
+    /// A login that is too slow for this request serves a later one.
+    async fn attempt(
+        self: &Arc<Self>,
+        place: usize,
+        last: &(usize, String),
+    ) -> Result<(usize, Named<C>)> {
+        if place != last.0 {
+            sleep(HEAD_START).await;
+        }
+        let mut login = Box::pin(in_time(LOGIN_TIME, self.clone().log_in(place)));
+        let patience = if last.1.is_empty() {
+            LOGIN_TIME
+        } else {
+            C::BEGIN_TIME
         };
-        let attempts =
-            (0..self.options.len()).map(|place| Box::pin(in_time(C::BEGIN_TIME, attempt(place))));
-        let ((connection, found), _) = select_ok(Vec::from_iter(attempts)).await?;
-        self.primary.send_replace(found.clone());
-        Ok((connection, found.1))
+        if let Ok(named) = timeout(patience, &mut login).await {
+            return Ok((place, named?));
+        }
+        if let Ok(permit) = self.late_logins.clone().try_acquire_owned() {
+            let (hosts, last) = (self.clone(), last.clone());
+            tokio::spawn(async move {
+                let (Ok(named), _permit) = (login.await, permit) else {
+                    return;
+                };
+                // Unless another primary has been found meanwhile.
+                hosts.primary.send_modify(|primary| {
+                    if *primary == last {
+                        *primary = (place, named.1.clone());
+                    }
+                });
+                hosts.give_back(named);
+            });
+        }
+        Err(DatabaseError::Silent)
+    }
+
+    async fn log_in(self: Arc<Self>, place: usize) -> Result<Named<C>> {
+        let mut connection = C::connect_with(&self.options[place]).await?;
+        let name = connection.script(&self.greeting).await?;
+        Ok((connection, name.ok_or(DatabaseError::ReadOnly)?))
+    }
+
+    /// A new connection, or one that has become idle if the server has no room for that.
+    async fn connect_or_share(self: &Arc<Self>) -> Result<Named<C>> {
+        let deadline = Instant::now() + WAIT_TIME;
+        loop {
+            let error = match self.connect().await {
+                Err(error) => error,
+                named => return named,
+            };
+            let is_full = error.is_too_many_connections() && Instant::now() < deadline;
+            let pause = if is_full {
+                FULL_SERVER_PAUSE
+            } else {
+                Duration::ZERO
+            };
+            match timeout(pause, self.next_idle()).await {
+                Ok(named) => return Ok(named),
+                Err(_) if is_full => {}
+                Err(_) => return Err(error),
+            }
+        }
+    }
+
+    async fn next_idle(&self) -> Named<C> {
+        loop {
+            if let Some(named) = self.take_idle() {
+                return named;
+            }
+            self.given_back.notified().await;
+        }
+    }
+
+    fn take_idle(&self) -> Option<Named<C>> {
+        let (mut idle, primary) = (self.idle.lock(), self.primary.borrow());
+        idle.retain(|(_, server)| *server == primary.1);
+        idle.pop()
+    }
+
+    fn give_back(&self, named: Named<C>) {
+        self.idle.lock().push(named);
+        self.given_back.notify_one();
     }
 }
 
 pub struct Pool<C: Driver> {
     hosts: Arc<Hosts<C>>,
     places: Arc<Semaphore>,
-    /// Each with its server's name.
-    idle: Mutex<Vec<(C, String)>>,
 }
 
 impl<C: Driver> Pool<C> {
@@ -105,7 +206,6 @@ impl<C: Driver> Pool<C> {
         Arc::new(Pool {
             hosts: hosts.clone(),
             places: Semaphore::new(connections).into(),
-            idle: Mutex::default(),
         })
     }
 
@@ -116,27 +216,21 @@ impl<C: Driver> Pool<C> {
             .map_err(|_| DatabaseError::Silent)?
             .expect("it is never closed");
         let link = |(connection, server)| Link {
-            pool: self.clone(),
+            hosts: self.hosts.clone(),
             held: Some((connection, place)),
             server,
             state: State::InTransaction,
         };
-        if let Some(mut idle) = self.take_idle() {
+        if let Some(mut idle) = self.hosts.take_idle() {
             match in_time(C::BEGIN_TIME, idle.0.script(begin)).await {
                 Ok(given) => return Ok((link(idle), given)),
                 // Whatever has broken it has probably broken the rest.
-                Err(_) => self.idle.lock().clear(),
+                Err(_) => self.hosts.idle.lock().clear(),
             }
         }
-        let mut new = self.hosts.connect().await?;
+        let mut new = self.hosts.connect_or_share().await?;
         let given = in_time(WAIT_TIME, new.0.script(begin)).await?;
         Ok((link(new), given))
-    }
-
-    fn take_idle(&self) -> Option<(C, String)> {
-        let (mut idle, primary) = (self.idle.lock(), self.hosts.primary.borrow());
-        idle.retain(|(_, server)| *server == primary.1);
-        idle.pop()
     }
 }
 
@@ -149,7 +243,7 @@ enum State {
 
 /// A connection from a pool. A transaction that is open when it is dropped is rolled back.
 pub struct Link<C: Driver> {
-    pool: Arc<Pool<C>>,
+    hosts: Arc<Hosts<C>>,
     held: Option<(C, OwnedSemaphorePermit)>,
     server: String,
     state: State,
@@ -162,7 +256,7 @@ impl<C: Driver> Link<C> {
 
     /// Ends at the `limit`, or once another server has become the primary.
     pub fn patience(&self, limit: Duration) -> impl Future<Output = ()> + use<C> {
-        let (mut primary, server) = (self.pool.hosts.primary.subscribe(), self.server.clone());
+        let (mut primary, server) = (self.hosts.primary.subscribe(), self.server.clone());
         async move { _ = timeout(limit, primary.wait_for(|it| it.1 != server)).await }
     }
 
@@ -206,16 +300,16 @@ impl<C: Driver> Link<C> {
 impl<C: Driver> Drop for Link<C> {
     fn drop(&mut self) {
         let (mut connection, place) = self.held.take().expect("only dropping takes it");
-        let (pool, server) = (self.pool.clone(), std::mem::take(&mut self.server));
+        let (hosts, server) = (self.hosts.clone(), std::mem::take(&mut self.server));
         match self.state {
             State::Unusable => {}
-            State::Idle => pool.idle.lock().push((connection, server)),
+            State::Idle => hosts.give_back((connection, server)),
             State::InTransaction => drop(tokio::spawn(async move {
                 if in_time(C::BEGIN_TIME, connection.script("ROLLBACK"))
                     .await
                     .is_ok()
                 {
-                    pool.idle.lock().push((connection, server));
+                    hosts.give_back((connection, server));
                 }
                 drop(place);
             })),

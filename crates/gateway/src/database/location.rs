@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::path::Path;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use reqwest::Url;
 use sqlx::ConnectOptions;
 use sqlx::postgres::{PgConnectOptions, PgSslMode};
@@ -89,10 +90,39 @@ fn server(location: &str) -> Result<PgConnectOptions> {
     let address = parameter("hostaddr").or(std::env::var("PGHOSTADDR").ok());
     let is_local = server.get_socket().is_some()
         || (is_this_machine(server.get_host()) && address.as_deref().is_none_or(is_this_machine));
-    if is_local || parameter("sslmode").or(parameter("ssl-mode")).is_some() {
-        return Ok(server);
+    let mode = match is_local || parameter("sslmode").or(parameter("ssl-mode")).is_some() {
+        true => server.get_ssl_mode(),
+        false => PgSslMode::VerifyFull,
+    };
+    let names_authority = ["sslrootcert", "ssl-root-cert", "ssl-ca"]
+        .map(parameter)
+        .iter()
+        .any(Option::is_some);
+    with_authorities(server.ssl_mode(mode), names_authority)
+}
+
+/// An authority that the URL names is the only one, and must have signed, as for `psql`. Otherwise the system's count.
+fn with_authorities(server: PgConnectOptions, names_authority: bool) -> Result<PgConnectOptions> {
+    use PgSslMode::{Allow, Disable, Prefer, Require, VerifyCa, VerifyFull};
+    match server.get_ssl_mode() {
+        Disable | Allow if names_authority => Err(unfit(
+            "the URL's parameter \"sslrootcert\" would have no effect with that sslmode; take it out",
+        )),
+        Prefer | Require if names_authority => Ok(server.ssl_mode(VerifyCa)),
+        VerifyCa | VerifyFull
+            if !names_authority && std::env::var_os("PGSSLROOTCERT").is_none() =>
+        {
+            let in_pem = |it| {
+                let text = BASE64_STANDARD.encode(it);
+                format!("-----BEGIN CERTIFICATE-----\n{text}\n-----END CERTIFICATE-----\n")
+            };
+            let mut known = rustls_native_certs::load_native_certs().certs;
+            // sqlx would give up at the first that it cannot read.
+            known.retain(|it| rustls::RootCertStore::empty().add(it.clone()).is_ok());
+            Ok(server.ssl_root_cert_from_pem(String::from_iter(known.iter().map(in_pem)).into()))
+        }
+        _ => Ok(server),
     }
-    Ok(server.ssl_mode(PgSslMode::VerifyFull))
 }
 
 fn is_this_machine(host: &str) -> bool {
