@@ -14,10 +14,12 @@ use super::memory::Progress;
 use super::tables::{decode, encode};
 use super::working::{Unsaved, WorkingSet};
 use super::{details, history, tables};
-use crate::database::{Database, DatabaseError, Result, Session};
+use crate::database::{Database, DatabaseError, Result, Session, tallies};
 
 /// A transaction takes no more ledgers once it has this many rows, which is about half a second's work.
 const MOST_ROWS: usize = 50_000;
+/// PostgreSQL's tallies grow only by a few rows for each connection. SQLite's are gathered in each save.
+const STEPS_IN_A_GATHERING: u64 = 256;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 pub struct Saver {
@@ -73,6 +75,11 @@ impl Saver {
         let (saved, unsaved) = ((unsaved.step, unsaved.head.clone()), Arc::new(unsaved));
         self.write(&mut session, &unsaved).await?;
         spawn_blocking(move || drop(unsaved));
+        if !self.database.is_postgres()
+            || step / STEPS_IN_A_GATHERING != saved.0 / STEPS_IN_A_GATHERING
+        {
+            tallies::gather(&mut session).await?;
+        }
         session.commit().await?;
         Ok(Some(saved))
     }

@@ -219,3 +219,24 @@ pub async fn gather(session: &mut Session) -> Result<()> {
             .await?;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::database::Database;
+
+    #[tokio::test]
+    async fn every_table_of_the_books_has_a_tally() {
+        let folder = tempfile::tempdir().unwrap();
+        let database = Database::new(folder.path().join("books.db").to_str().unwrap()).unwrap();
+        let mut session = database.transaction().await.unwrap();
+        session.migrate().await.unwrap();
+        let sql = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT IN (SELECT name FROM tallies) ORDER BY name";
+        let rest: Result<Vec<(String,)>> = session.query(sql, vec![]).await;
+        let rest = Vec::from_iter(rest.unwrap().into_iter().map(|it| it.0));
+        assert_eq!(
+            rest,
+            ["_sqlx_migrations", "admission", "tallies", "untallied"]
+        );
+    }
+}
