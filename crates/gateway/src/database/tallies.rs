@@ -11,14 +11,19 @@ use super::session::Session;
 /// The migration that brought tallies.
 pub const FIRST_VERSION: i64 = 1070;
 /// All but those that a crash may empty, each with a migration by which it exists.
-const TABLES: &[(i64, &str)] = &[(
-    1060,
-    "posted_head network assets promise posted_customers posted_addresses posted_address_blocks posted_balances posted_deposits \
+const TABLES: &[(i64, &str)] = &[
+    (
+        1060,
+        "posted_head network assets promise posted_customers posted_addresses posted_address_blocks posted_balances posted_deposits \
      posted_answers posted_transfers posted_received posted_claims posted_reviews posted_token_spending posted_settings posted_bases \
      posted_chunks posted_entries posted_events posted_alarms posted_days posted_intents posted_refusals posted_payouts \
      posted_payout_parts posted_treasury_orders personal_details lost_details former_rows review_work audit erasures finished_erasures \
      offers recalls inquiries told rations webhook_cursor webhooks payout_leases",
-)];
+    ),
+    (1080, "owed_blocks"),
+];
+/// SQLite has these in files of their own.
+const BESIDE_SQLITE: [&str; 2] = ["promise", "owed_blocks"];
 const ROWS_AT_ONCE: u64 = 8_192;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, sqlx::FromRow)]
@@ -35,8 +40,7 @@ pub struct Tallied(pub &'static str);
 pub fn tables(session: &Session, version: i64) -> Vec<Tallied> {
     let made = TABLES.iter().filter(|(since, _)| *since <= version);
     let names = made.flat_map(|(_, names)| names.split_whitespace());
-    // SQLite has the promise in a file of its own.
-    let names = names.filter(|name| session.either(true, *name != "promise"));
+    let names = names.filter(|name| session.either(true, !BESIDE_SQLITE.contains(name)));
     names.map(Tallied).collect()
 }
 
