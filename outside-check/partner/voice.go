@@ -63,7 +63,7 @@ func (v Voice) Handler(hear func(firm string, questions []byte) []any) http.Hand
 		var said any
 		switch {
 		case e.Message == `"hello"`:
-			said = map[string]any{"key": hex.EncodeToString(static.PublicKey().Bytes()), "account": map[string]any{"admission": 0, "tag": protocol.Hash{}}}
+			said = map[string]any{"key": hex.EncodeToString(static.PublicKey().Bytes()), "account": map[string]any{"admission": 0, "tag": protocol.Hash{}}, "version": 1}
 		case json.Unmarshal([]byte(e.Message), &message) != nil:
 			return
 		case message.Private != nil:

@@ -32,13 +32,14 @@ func (a accountTag) address(t *trial, firm string) protocol.Key {
 
 // An offer is a transfer, as its initiator describes it to the other parties.
 type offer struct {
-	Initiator    accountTag    `json:"initiator"`
-	Append       protocol.Hash `json:"append"`
-	Place        uint16        `json:"place"`
-	Path         course        `json:"path"`
-	Expires      uint64        `json:"expires_ms"`
-	Quote        object        `json:"quote,omitempty"`
-	Announcement object        `json:"announcement,omitempty"`
+	Initiator    accountTag     `json:"initiator"`
+	Append       protocol.Hash  `json:"append"`
+	Place        uint16         `json:"place"`
+	Path         course         `json:"path"`
+	Expires      uint64         `json:"expires_ms"`
+	Binding      *protocol.Hash `json:"binding,omitempty"`
+	Quote        object         `json:"quote,omitempty"`
+	Announcement object         `json:"announcement,omitempty"`
 }
 
 func as[T any](message any) (typed T) {
@@ -57,7 +58,12 @@ func (o offer) terms(sender protocol.Key) protocol.Terms {
 // transferOf gives what firm a has offered.
 func (t *trial) transferOf(o offer) protocol.Transfer {
 	sender := o.Initiator.address(t, "a")
-	return protocol.Transfer{Append: o.Append, Place: o.Place, Initiator: sender, Terms: o.terms(sender)}
+	terms := o.terms(sender)
+	if o.Binding != nil {
+		reference := protocol.H("gateway-reference", "a", *o.Binding)
+		terms.Reference = reference[:]
+	}
+	return protocol.Transfer{Append: o.Append, Place: o.Place, Initiator: sender, Terms: terms}
 }
 
 // of makes the question that passes a transfer off as this offer's.

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use trellis_books::records::ReviewState;
 use trellis_books::rows::{Incoming, Intended, IntentState};
-use trellis_books::{Id, Text};
+use trellis_books::{Id, Tables, Text};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Books;
@@ -78,6 +79,16 @@ fn kind_of(row: &Intended) -> IntentKind {
     }
 }
 
+/// Without the review of its payment, once that has allowed it.
+fn as_it_stands(mut row: Intended, tables: &mut Tables) -> Intended {
+    if let IntentState::Paid(payment) = &mut row.state {
+        (payment.review).take_if(|id| {
+            (tables.reviews.get(id)).is_some_and(|it| it.state == ReviewState::Allowed)
+        });
+    }
+    row
+}
+
 /// What its state is called, for either kind.
 fn statuses(row: &Intended) -> (RequestToPayStatus, HoldStatus) {
     match row.state {
@@ -120,7 +131,10 @@ impl Stored for Intended {
 impl Books {
     pub async fn intent(&self, kind: IntentKind, id: Id) -> Reply<Intended> {
         let find = || async {
-            let found = self.look(move |rows| rows.tables.intents.get(&id).cloned());
+            let found = self.look(move |rows| {
+                let row = rows.tables.intents.get(&id)?.clone();
+                Some(as_it_stands(row, &mut rows.tables))
+            });
             (found.await?.filter(|it| kind_of(it) == kind)).ok_or_else(|| kind.unknown())
         };
         self.find_in_the_present(find).await
@@ -181,9 +195,7 @@ impl Books {
         conditions.add_any("reference = ?", filter.reference.as_ref().map(hex::encode));
         conditions.add_any("status = ?", filter.status.map(name_of));
         conditions.add_days("created_ms", filter.first_day, filter.last_day)?;
-        let (rows, next) = self
-            .page_of(conditions, "created_ms", cursor, limit)
-            .await?;
+        let (rows, next) = self.page_of_intents(conditions, cursor, limit).await?;
         let payment_requests = rows.iter().map(|it| self.show_request(it)).collect();
         Ok(RequestToPayPage {
             payment_requests,
@@ -204,11 +216,26 @@ impl Books {
         conditions.add_any("reference = ?", filter.reference.as_ref().map(hex::encode));
         conditions.add_any("status = ?", filter.status.map(name_of));
         conditions.add_days("created_ms", filter.first_day, filter.last_day)?;
-        let (rows, next) = self
-            .page_of(conditions, "created_ms", cursor, limit)
-            .await?;
+        let (rows, next) = self.page_of_intents(conditions, cursor, limit).await?;
         let holds = rows.iter().map(|it| self.show_hold(it)).collect();
         Ok(HoldPage { holds, next })
+    }
+
+    async fn page_of_intents(
+        &self,
+        conditions: Conditions,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Reply<(Vec<Intended>, Option<String>)> {
+        let (page, next) =
+            (self.page_of::<Intended>(conditions, "created_ms", cursor, limit)).await?;
+        let page = self.look(move |rows| {
+            Vec::from_iter(
+                page.iter()
+                    .map(|it| as_it_stands(it.clone(), &mut rows.tables)),
+            )
+        });
+        Ok((page.await?, next))
     }
 
     pub fn show_request(&self, row: &Intended) -> RequestToPay {

@@ -147,6 +147,7 @@ impl Books {
             net: assets.format(row.asset, row.credits + row.debits),
             entries: row.entries,
         }));
+        positions.retain(|it| it.firm != self.firm());
         positions.sort_by(|a, b| (&a.firm, &a.asset).cmp(&(&b.firm, &b.asset)));
         Ok(positions)
     }

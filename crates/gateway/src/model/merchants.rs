@@ -68,7 +68,8 @@ pub struct PaidBy {
     pub firm: Option<String>,
     pub amount: String,
     pub ledger: u64,
-    /// If this is not null, the payee cannot spend the money unless that review has been allowed.
+    /// The review that keeps the payee from spending the money. It is null once that has allowed it, except in a webhook, which tells
+    /// how things stood at the payment.
     pub review: Option<String>,
 }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::replays::Heard;
 use crate::error::{ApiError, ErrorCode};
 use crate::http::{PartnerShare, REPLY_TIME};
 
@@ -28,6 +29,7 @@ const BURST: Duration = Duration::from_millis(100);
 
 pub struct Allowance {
     pub(super) connections: PartnerShare,
+    pub(super) heard: Heard,
     interval: Duration,
     next_turn: Mutex<Instant>,
     at_once: Semaphore,
@@ -39,6 +41,7 @@ impl Allowance {
     pub fn new(requests_per_s: NonZeroU32) -> Allowance {
         Allowance {
             connections: PartnerShare::new(),
+            heard: Heard::default(),
             interval: Duration::from_secs(1) / requests_per_s.get(),
             next_turn: Mutex::new(Instant::now()),
             at_once: Semaphore::new(AT_ONCE),

@@ -12,6 +12,7 @@ mod present;
 mod price_board;
 mod redemptions;
 mod refunds;
+mod replays;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -118,7 +119,8 @@ impl PartnerServer {
         Ok(allowance)
     }
 
-    async fn receive(&self, firm: &str, allowance: &Allowance, message: &str) -> Reply<Value> {
+    async fn receive(&self, firm: &str, allowance: &Allowance, request: &Envelope) -> Reply<Value> {
+        let message = &request.message;
         let _turn = allowance.turn(message.len()).await?;
         let answer_all = async |questions: Vec<Question>| {
             allowance
@@ -133,6 +135,10 @@ impl PartnerServer {
             Message::Prices { since } => Ok(json!(self.authorizer.desk.prices(since).await)),
             Message::Prefixes => Ok(json!(self.authorizer.payees.naming.prefixes)),
             Message::Ask(questions) => Ok(json!(answer_all(questions).await?)),
+            // Only these name people, and no two are alike.
+            Message::Private(text) if !allowance.heard.is_new(request.sent_ms, &text, now_ms()) => {
+                Err(ErrorCode::TryLater.because("it has had that very message before"))
+            }
             Message::Private(text) => {
                 let unreadable = |error: Unreadable| ErrorCode::BadRequest.because(error);
                 let mut conversation = Conversation::answer(firm, &self.key).map_err(unreadable)?;
@@ -239,7 +245,7 @@ async fn receive(
     let InBody(request) = InBody::<Envelope>::from_request(request, &()).await?;
     let allowance = server.admit(&request, &connection).await?;
     let (identity, firm) = (&server.identity, &request.certificate.firm);
-    let reply = server.receive(firm, allowance, &request.message).await;
+    let reply = server.receive(firm, allowance, &request).await;
     Ok(Json(identity.seal(
         Context::ReplyTo(request.signature),
         &reply,

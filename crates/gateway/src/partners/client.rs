@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde_json::value::to_raw_value;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
-use trellis_books::{Id, Text};
+use trellis_books::{AUTHORIZATION_MS, Id, Text};
 use trellis_ledger::PublicKey;
 
 use super::identity::Identity;
@@ -41,6 +42,9 @@ const PATIENT: Lane = Lane {
 const BURST_TIME: Duration = Duration::from_millis(1);
 /// To or through one partner. The account has room for 32,768, so two partners that hang leave a quarter to the others.
 const REMITTANCES_AT_ONCE: usize = 12_288;
+/// While a partner takes longer than this over an offer, another party's authorization of the same transfer may lapse.
+const SLOW_OFFER: Duration = Duration::from_millis(AUTHORIZATION_MS * 3 / 4);
+const SLOW_MEMORY: Duration = Duration::from_secs(600);
 const WAITING_QUESTIONS: usize = 16_384;
 
 type Reply<T> = Result<T, ApiError>;
@@ -67,6 +71,8 @@ struct Partner {
     prompt: mpsc::Sender<Asked>,
     patient: mpsc::Sender<Asked>,
     remittances: Arc<Semaphore>,
+    /// When it was last slow to accept an offer.
+    slow_at: Mutex<Option<Instant>>,
 }
 
 pub struct Partners {
@@ -96,6 +102,7 @@ impl Partners {
                     prompt,
                     patient,
                     remittances: Semaphore::new(REMITTANCES_AT_ONCE).into(),
+                    slow_at: Mutex::default(),
                 },
             )
         };
@@ -172,12 +179,23 @@ impl Partners {
     }
 
     pub async fn offer(&self, firm: &str, offer: Offer) -> Reply<Acceptance> {
-        match self.ask(firm, &Question::Offer(offer.into())).await? {
+        let began = Instant::now();
+        let acceptance = self.ask(firm, &Question::Offer(offer.into())).await?;
+        if began.elapsed() > SLOW_OFFER {
+            *self.partner(firm)?.slow_at.lock() = Some(Instant::now());
+        }
+        match acceptance {
             Acceptance::Authorized(Some(payee)) => {
                 Ok(Acceptance::Authorized(Some(checked(firm, payee)?)))
             }
             acceptance => Ok(acceptance),
         }
+    }
+
+    /// Whether `firm` has lately been slow to accept an offer, as with a slow screening service.
+    pub fn is_slow(&self, firm: &str) -> bool {
+        let slow_at = self.firms.get(firm).and_then(|it| *it.slow_at.lock());
+        slow_at.is_some_and(|it| it.elapsed() < SLOW_MEMORY)
     }
 
     /// Waits until `firm` has seen the remittance paid. `id` is that of its announcement.

@@ -21,7 +21,7 @@ use crate::keys::Keys;
 const CERTIFICATE: Domain = Domain::new("trellis/gateway-certificate");
 const MESSAGE: Domain = Domain::new("trellis/gateway-message");
 /// How far a message's time may be from ours. It limits how long a copy can be replayed.
-const MAX_AGE_MS: u64 = 60_000;
+pub const MAX_AGE_MS: u64 = 60_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certificate {

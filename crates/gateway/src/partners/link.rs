@@ -192,10 +192,11 @@ impl Link {
         message: &Message<Json>,
         holding: Duration,
     ) -> Reply<(T, Certificate)> {
-        let envelope = (self.identity).seal(Context::RequestTo(&self.firm), message, now_ms());
         let first = self.favourite.load(Ordering::Relaxed);
         let mut trouble = "it has no URL".to_owned();
         for place in (first..self.urls.len()).chain(0..first) {
+            // Two URLs may lead to one gateway, which takes each envelope once.
+            let envelope = (self.identity).seal(Context::RequestTo(&self.firm), message, now_ms());
             let mut posted = std::pin::pin!(self.post(&self.urls[place], &envelope));
             let prompt = timeout(holding + SLOW_TIME, &mut posted).await;
             if !matches!(prompt, Ok(Ok((Ok(_), _)))) {

@@ -26,7 +26,7 @@ use crate::orders::Ordering;
 use crate::partners::{Acceptance, Announcement, DeskQuote, Offer, Path, unavailable};
 
 /// A transfer is cancelled by any copy of its request that has seen it stay open for this long.
-const SILENCE: Duration = REPLY_TIME;
+pub const SILENCE: Duration = REPLY_TIME;
 /// A copy that finds it open counts from when it was decided, and waits at least this long. That time is the last ledger's,
 /// which on a resting network is seconds too early.
 const LEAST_SILENCE: Duration = Duration::from_secs(2);
@@ -61,6 +61,8 @@ pub struct Plan {
     described: SetOnce<Option<Box<Person>>>,
     /// Set once the request no longer waits for a transfer of this plan to pay.
     abandoned: SetOnce<()>,
+    /// Set once a transfer of this plan has been initiated. That of another copy of the request may come first.
+    initiated: SetOnce<()>,
     conduct: Conduct,
 }
 
@@ -90,6 +92,7 @@ impl Plan {
             objection: Mutex::default(),
             described: SetOnce::new(),
             abandoned: SetOnce::new(),
+            initiated: SetOnce::new(),
             conduct,
         }
     }
@@ -116,6 +119,10 @@ impl Plan {
         let _ = self.described.set(payee);
     }
 
+    pub fn was_initiated(&self) -> bool {
+        self.initiated.initialized()
+    }
+
     pub fn has_missed_the_price(&self) -> bool {
         matches!(*self.objection.lock(), Some(Objection::PriceChanged))
     }
@@ -128,8 +135,9 @@ impl Remittances {
         it: &Ordering,
         placement: Placement,
         plan: &Arc<Plan>,
+        patience: Duration,
     ) -> Reply<Option<Answered>> {
-        let outcome = self.place_and_offer(it, placement, plan).await;
+        let outcome = self.place_and_offer(it, placement, plan, patience).await;
         if !matches!(&outcome, Ok(Some(answered)) if plan.has_paid(answered)) {
             let _ = plan.abandoned.set(());
             if let Some(others) = &self.counterparts {
@@ -144,12 +152,14 @@ impl Remittances {
         it: &Ordering,
         placement: Placement,
         plan: &Arc<Plan>,
+        patience: Duration,
     ) -> Reply<Option<Answered>> {
         let (payer, (tell, mut initiated)) =
             (placement.order.payer.clone(), mpsc::unbounded_channel());
         // If an append is given up, the order is decided again, and that is another transfer.
         let offer_each = async {
             while let Some(transfer) = initiated.recv().await {
+                let _ = plan.initiated.set(());
                 tokio::spawn(
                     self.clone()
                         .offer_or_cancel(plan.clone(), transfer, payer.clone()),
@@ -166,7 +176,7 @@ impl Remittances {
         // An append in flight keeps `tell` for as long as no ledger closes, and `try_later` must not wait for that.
         let (placed, ()) = tokio::try_join!(place, offer_each)?;
         let answered = match placed {
-            Some(answered) => self.await_or_cancel(it, answered, |_| SILENCE).await?,
+            Some(answered) => self.await_or_cancel(it, answered, |_| patience).await?,
             None => None,
         };
         match (answered, plan.objection.lock().clone()) {
@@ -180,8 +190,9 @@ impl Remittances {
         &self,
         it: &Ordering,
         answered: Answered,
+        patience: Duration,
     ) -> Reply<Option<Answered>> {
-        let rest = |age| SILENCE.saturating_sub(age).max(LEAST_SILENCE);
+        let rest = |age| SILENCE.saturating_sub(age).min(patience);
         self.await_or_cancel(it, answered, rest).await
     }
 
@@ -190,7 +201,7 @@ impl Remittances {
         &self,
         it: &Ordering,
         answered: Answered,
-        patience: fn(Duration) -> Duration,
+        patience: impl Fn(Duration) -> Duration,
     ) -> Reply<Option<Answered>> {
         let open_transfer = |answered: &Answered| match &answered.answer {
             Answer::Order(order, progress)
@@ -208,7 +219,10 @@ impl Remittances {
         let age = Duration::from_millis(now_ms().saturating_sub(progress.created_ms));
         let mut found = self
             .books
-            .settled(answered.id, Instant::now() + patience(age).min(left / 2))
+            .settled(
+                answered.id,
+                Instant::now() + patience(age).max(LEAST_SILENCE).min(left / 2),
+            )
             .await?;
         if found.as_ref().and_then(open_transfer) == Some(progress) {
             self.cancel(Cancellation {
@@ -261,6 +275,8 @@ impl Remittances {
     }
 
     /// A desk that is not the payee's firm hears nothing of the people.
+    ///
+    /// An authorization lapses after a few seconds. So if just one of two parties is slow, the other is asked once that has answered.
     async fn offer(
         &self,
         plan: &Plan,
@@ -268,10 +284,23 @@ impl Remittances {
         reference: Id,
     ) -> Result<(), Objection> {
         let desk = plan.exchange.as_ref().map(|it| it.desk.as_str());
+        let parties = [Some(plan.firm.as_str()), desk.filter(|it| *it != plan.firm)];
+        let parties = parties.map(|firm| firm.filter(|it| *it != self.books.firm()));
+        let is_slow = |firm: &&str| {
+            self.counterparts(firm)
+                .is_ok_and(|it| it.partners.is_slow(firm))
+        };
+        let (first, first_answered) = (
+            parties[0].filter(is_slow).xor(parties[1].filter(is_slow)),
+            SetOnce::new(),
+        );
         let to = async |firm: Option<&str>| {
-            let Some(firm) = firm.filter(|it| *it != self.books.firm()) else {
+            let Some(firm) = firm else {
                 return Ok(());
             };
+            if first.is_some_and(|it| it != firm) {
+                first_answered.wait().await;
+            }
             let offer = Offer {
                 initiator: self.account,
                 append: transfer.append,
@@ -283,15 +312,13 @@ impl Remittances {
                 announcement: (firm == plan.firm).then(|| plan.announcement.clone()),
             };
             let partners = &self.counterparts(firm).map_err(Objection::Other)?.partners;
-            self.heed(
-                plan,
-                reference,
-                firm,
-                plan.conduct.watch(firm, partners.offer(firm, offer)).await,
-            )
-            .await
+            let answer = plan.conduct.watch(firm, partners.offer(firm, offer)).await;
+            if answer.is_ok() {
+                let _ = first_answered.set(());
+            }
+            self.heed(plan, reference, firm, answer).await
         };
-        tokio::try_join!(to(Some(&plan.firm)), to(desk.filter(|it| *it != plan.firm))).map(drop)
+        tokio::try_join!(to(parties[0]), to(parties[1])).map(drop)
     }
 
     async fn heed(

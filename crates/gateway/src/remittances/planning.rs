@@ -1,11 +1,14 @@
 //! Making a request into an order: finding its price, and playing those of its parts that are the firm's own.
 
+use std::time::Duration;
+
+use tokio::time::timeout;
 use trellis_books::records::{Destination, Key, Purpose, Reason};
 use trellis_books::{Decision, Id, Placement};
 use trellis_ledger::{AssetId, Hash};
 
 use super::Remittances;
-use super::offering::{Exchange, Plan};
+use super::offering::{Exchange, Plan, SILENCE};
 use crate::clock::now_ms;
 use crate::error::{ErrorCode, Reply};
 use crate::ivms101::Person;
@@ -13,7 +16,7 @@ use crate::model::{Customer, RemittanceRequest, check_details, id_or_phone, is_p
 use crate::money::Money;
 use crate::orders::unrecorded;
 use crate::partner_api::Present;
-use crate::partners::{Announcement, DeskQuote, Path, Wanted};
+use crate::partners::{Announcement, DeskQuote, Path, Wanted, unavailable};
 
 /// A request that is well formed.
 pub struct Remittance {
@@ -26,6 +29,22 @@ pub struct Remittance {
 }
 
 impl Remittances {
+    /// Hears the other parties' greetings, unless they are known. Only their silence fails this: [`Self::plan`] refuses the rest.
+    pub(super) async fn greet(&self, remittance: &Remittance) -> Reply<()> {
+        let Remittance { request, quote, .. } = remittance;
+        let desk =
+            (quote.as_ref().map(|it| it.desk.as_str())).or(self.desk(request.desk.as_deref()).ok());
+        let desk = desk.filter(|_| remittance.payee_asset != remittance.price.asset);
+        let greet = async |firm: &str| {
+            let account = async { self.counterparts(firm)?.partners.account(firm).await };
+            match unless_silent(firm, account).await {
+                Err(error) if error.code == ErrorCode::PartnerUnavailable => Err(error),
+                _ => Ok(()),
+            }
+        };
+        tokio::try_join!(greet(&request.firm), greet(desk.unwrap_or(&request.firm))).map(drop)
+    }
+
     /// Completes `placement`. Nothing is set aside yet, so it can be abandoned at any point.
     pub(super) async fn plan(
         &self,
@@ -220,7 +239,7 @@ impl Remittances {
         }
         let quote = match is_own {
             true => counterparts.desk.quote(desk, wanted, present).await,
-            false => counterparts.partners.quote(desk, wanted).await,
+            false => unless_silent(desk, counterparts.partners.quote(desk, wanted)).await,
         };
         by_quote(quote?, false)
     }
@@ -273,4 +292,10 @@ impl Remittances {
         placement.credit = Some(welcome.credit);
         Ok(welcome.described)
     }
+}
+
+/// It waits long enough for one of the firm's gateways to hang, and for its twin to answer promptly.
+async fn unless_silent<T>(firm: &str, answer: impl Future<Output = Reply<T>>) -> Reply<T> {
+    let answer = timeout(SILENCE + Duration::from_secs(1), answer).await;
+    answer.map_err(|_| unavailable(firm, "it did not answer in time"))?
 }

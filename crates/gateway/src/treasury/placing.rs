@@ -34,6 +34,7 @@ impl Treasury {
         let key = Key { id, ..ordering.key };
         let money =
             (self.books).with_assets(|assets| assets.parse(&request.amount, &request.asset));
+        let is_listed = self.customers.contains(&request.customer);
         let order = TreasuryOrder {
             id,
             version: 0,
@@ -44,11 +45,15 @@ impl Treasury {
             money: money.await?.into(),
             bank_reference: short_text("bank_reference", &request.bank_reference)?,
             created_ms: now_ms(),
-            state: TreasuryState::Placed,
+            state: if is_listed {
+                TreasuryState::Placed
+            } else {
+                TreasuryState::Failed
+            },
             link: None,
             payment: None,
             remark: None,
-            problem: None,
+            problem: (!is_listed).then_some(Reason::UnknownCustomer),
         };
         let recorded = self.orders.record_step(order, Some(token)).await?;
         if recorded.key.is_none_or(|it| it.request != key.request) {
@@ -106,7 +111,8 @@ impl Treasury {
     pub(super) async fn begin(&self, order: &TreasuryOrder) -> Reply<TreasuryOrder> {
         let begun = async {
             if !self.customers.contains(&order.customer.to_string()) {
-                return Err(Reason::UnknownCustomer.into());
+                return Err(ErrorCode::TryLater
+                    .because("only a twin lists that customer in treasury_customers"));
             }
             let issuer = order.partner.as_str();
             let to = self
