@@ -4,10 +4,11 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
 import { createServer } from "node:http";
+import { json } from "node:stream/consumers";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Firm } from "./firms.js";
+import { Firm, http } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 import { cloneOf, whileStopped } from "./setbacks.js";
 
@@ -132,6 +133,48 @@ describe("webhooks", { concurrency: true }, () => {
     assert.deepEqual([new Set(answers.map(({ status }) => status)), (await pending(firm)) > 0], [new Set(["confirmed"]), true]);
     await allTaken(firm);
     assert.deepEqual([calls.length, new Set(calls).size], [301, 301]);
+  });
+
+  test("wait for the twin that has a webhook, though the twin that runs has none", async () => {
+    const firm = await open("west", "one-at-a-time", { gateways: 2 });
+    const [sender, other] = firm.gateways;
+    await Promise.all([sender.kill(), other.kill()]);
+    await writeFile(other.config, (await readFile(other.config, "utf8")).replace(/^\[webhook\]\n.*\n.*\n/m, ""));
+    other.start();
+    const paid = [];
+    // It looks for events to pass over at its start and then once a second, and gives no sign of that.
+    for (let amount = 1; amount <= 4; amount++) paid.push((await Promise.all([pay(firm, amount, { gateway: 1 }), sleep(800)]))[0].id);
+    sender.start();
+    for (const id of paid) await firm.receiver.expect("payment.confirmed", (it) => it.id === id);
+  });
+
+  test("are retried and replayed while a call beside them is still unanswered", async () => {
+    const [port, calls] = [site.ports(1), []];
+    const server = createServer(async (call, reply) => {
+      const { type } = await json(call);
+      if (type === "payment.confirmed") return void reply.on("close", () => calls.push("given up"));
+      if (type === "transfer.received") reply.statusCode = calls.push(type) === 1 ? 500 : 204;
+      reply.end();
+    });
+    await once(server.listen(port, "127.0.0.1"), "listening");
+    site.onClose(() => server.close().closeAllConnections());
+    const firm = await open("west", "beside", { webhook: { url: `http://127.0.0.1:${port}`, secret: `whsec_${btoa("the secret of a slow back end")}` } });
+    await pay(firm, 1);
+    await eventually("it is retried", () => calls.length >= 2);
+    assert.deepEqual(calls.slice(0, 2), Array(2).fill("transfer.received"));
+    await firm.call("POST", "/v1/webhooks/replay", { since_ms: 0 });
+    await eventually("it is replayed", () => calls.filter((it) => it === "transfer.received").length >= 3);
+  });
+
+  test("are replayed once by a form that is sent twice", async () => {
+    const firm = await open("west", "clicked");
+    await allTaken(firm);
+    const [{ id, taken_ms }] = (await firm.call("GET", "/v1/webhooks")).webhooks;
+    const headers = { authorization: `Bearer ${firm.token}`, "content-type": "application/x-www-form-urlencoded" };
+    for (const count of [1, 0]) {
+      const reply = await http(`${firm.gateways[0].url}/office/webhooks/replay?id=${id}`, { method: "POST", headers, body: `webhook=${id}&taken_ms=${taken_ms}` });
+      assert.equal(reply.headers.location, `/office/webhooks?replayed=${count}`);
+    }
   });
 
   test("tell nothing of the time in which none was configured, and lose nothing from before it", async () => {

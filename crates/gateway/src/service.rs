@@ -40,7 +40,7 @@ use crate::submitter::Submitter;
 use crate::sweeper::{OlderOutputs, Sweeper};
 use crate::treasury::Treasury;
 use crate::upgrade::{self, IfInDoubt};
-use crate::webhooks::{Webhooks, pass_over_events, record_deliveries};
+use crate::webhooks::{Webhooks, gateway_name, heed_events, pass_over_events, record_deliveries};
 use crate::{account, moving};
 
 /// Books that follow the ledger, and a writer for them. It has no ports, and stops when it is dropped.
@@ -216,12 +216,14 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
     let webhooks =
         (config.webhook.as_ref()).map(|hook| Webhooks::new(hook, screening_url, http.clone()));
     let webhooks = webhooks.transpose()?.map(Arc::new);
+    let name = gateway_name(config.listen);
     if let Some(webhooks) = webhooks.clone() {
-        books.heed_events().await?;
+        books.heed_events(&name, crate::clock::now_ms()).await?;
+        tasks.spawn(heed_events(books.clone(), name));
         tasks.spawn(webhooks.deliver(books.clone(), metrics.clone()));
         tasks.spawn(record_deliveries(books.clone(), intake.clone()));
     } else {
-        tasks.spawn(pass_over_events(books.clone()));
+        tasks.spawn(pass_over_events(books.clone(), name));
     }
 
     let orders = Arc::new(Orders::new(books.clone(), intake.clone(), webhooks.clone()));

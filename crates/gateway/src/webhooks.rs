@@ -5,6 +5,7 @@
 
 mod delivery;
 mod failure;
+mod fates;
 mod leases;
 mod round;
 
@@ -14,7 +15,7 @@ use serde::Serialize;
 use sha2::{Digest, Sha256};
 use standardwebhooks::{HEADER_WEBHOOK_ID, HEADER_WEBHOOK_SIGNATURE, HEADER_WEBHOOK_TIMESTAMP};
 
-pub use self::delivery::{pass_over_events, record_deliveries};
+pub use self::delivery::{gateway_name, heed_events, pass_over_events, record_deliveries};
 use self::failure::{Failure, FailureLog};
 use crate::clock::{now_ms, timestamp};
 use crate::http::MAX_BODY_BYTES;

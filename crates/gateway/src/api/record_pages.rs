@@ -8,16 +8,18 @@ use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
 use maud::html;
 use serde::Deserialize;
+use serde_json::Value;
 
 use super::extract::{Caller, InQuery};
-use super::layout::{count, filled, grouped, older, problem, show, table, time};
+use super::forms::{Posted, posting};
+use super::layout::{count, filled, money, older, problem, show, table, time};
 use super::parameters::taking;
 use super::records::statement_file;
 use super::state::{Api, Shared, seek};
 use crate::books::ReplayRequest;
 use crate::clock::now_ms;
 use crate::config::Scope;
-use crate::error::ApiError;
+use crate::error::{ApiError, ErrorCode};
 use crate::model::Day;
 
 const ROWS: usize = 50;
@@ -96,7 +98,9 @@ async fn webhooks(api: Shared, caller: Caller, uri: Uri) -> Reply {
         .await?;
     let body = html! {
         p { "The webhooks that your back end has taken in the last 30 days. A replay delivers the same body under the same id." }
-        @if let Some(number) = view.replayed {
+        @if view.replayed == Some(0) {
+            p.verdict role="status" { "That webhook has already been replayed since its page was shown, so nothing more was asked for." }
+        } @else if let Some(number) = view.replayed {
             p.verdict.good role="status" { (count(number, "webhook")) " will be delivered again." }
         }
         @if found.webhooks.is_empty() {
@@ -109,11 +113,13 @@ async fn webhooks(api: Shared, caller: Caller, uri: Uri) -> Reply {
                         th scope="row" { (time(webhook.taken_ms)) }
                         td { (webhook.body["type"].as_str().unwrap_or_default()) }
                         td { (data("customer").or(data("from")).unwrap_or_default()) }
-                        td { (grouped(data("amount").unwrap_or_default())) " " (data("asset").unwrap_or_default()) }
-                        td { form method="post" {
+                        td { (amount_of(&webhook.body)) }
+                        td { (posting(None, html! {
+                            input type="hidden" name="webhook" value=(webhook.id);
+                            input type="hidden" name="taken_ms" value=(webhook.taken_ms);
                             button formaction={ "/office/webhooks/replay?id=" (webhook.id) } { "This one" }
                             button formaction={ "/office/webhooks/replay?since_ms=" (webhook.taken_ms) } { "This and all later" }
-                        } }
+                        })) }
                     }
                 }
             }))
@@ -123,9 +129,40 @@ async fn webhooks(api: Shared, caller: Caller, uri: Uri) -> Reply {
     Ok(show(&api, "webhooks", body, None).await)
 }
 
-/// It redirects, so that reloading the page replays nothing.
-async fn replay(api: Shared, caller: Caller, InQuery(request): InQuery<ReplayRequest>) -> Reply {
+/// What has moved, for the events whose `amount` is only what was reserved or ordered.
+fn amount_of(event: &Value) -> String {
+    let data = &event["data"];
+    let moved = match event["type"].as_str() {
+        Some("hold.captured") => data["payment"]["amount"].as_str(),
+        Some("payout.completed" | "payout.cancelled" | "payout.paused") => {
+            data["paid_amount"].as_str()
+        }
+        _ => None,
+    };
+    let amount = moved
+        .or(data["amount"].as_str())
+        .zip(data["asset"].as_str());
+    amount
+        .map(|(amount, asset)| money(amount, asset))
+        .unwrap_or_default()
+}
+
+/// Its form names the row that it was in, so that the second half of a double click replays nothing.
+async fn replay(
+    api: Shared,
+    caller: Caller,
+    InQuery(request): InQuery<ReplayRequest>,
+    posted: Result<Posted, ApiError>,
+) -> Reply {
     caller.needs(Scope::Office)?;
-    let number = api.books.replay(&request, now_ms()).await?.count;
+    let posted = posted?;
+    let [id, taken_ms] = posted.read(["webhook", "taken_ms"])?;
+    let taken_ms = taken_ms
+        .parse()
+        .map_err(|error| ErrorCode::BadRequest.because(error))?;
+    let number = match api.books.was_replayed_since(id, taken_ms).await? {
+        true => 0,
+        false => api.books.replay(&request, now_ms()).await?.count,
+    };
     Ok(Redirect::to(&format!("/office/webhooks?replayed={number}")).into_response())
 }

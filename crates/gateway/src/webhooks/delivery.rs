@@ -1,6 +1,7 @@
 //! Works through the queue of webhooks in rounds, and has the account's log say how far that has come.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -72,11 +73,34 @@ pub async fn record_deliveries(books: Arc<Books>, intake: Intake) -> Infallible 
     }
 }
 
-/// For a gateway with no `[webhook]`, so that one which is added later does not get all of history.
-pub async fn pass_over_events(books: Arc<Books>) -> Infallible {
+/// Tells a gateway from its twins, and stays the same when it starts again.
+pub fn gateway_name(listen: SocketAddr) -> String {
+    format!("{listen} on {}", whoami::hostname().unwrap_or_default())
+}
+
+/// For a gateway with a `[webhook]`. It says so again and again, since a restore can lose that.
+pub async fn heed_events(books: Arc<Books>, gateway: String) -> Infallible {
     loop {
-        if let Err(error) = books.pass_over_events(now_ms()).await {
-            tracing::warn!(%error, "cannot note that events get no webhooks");
+        sleep(FIRST_PAUSE).await;
+        // If this fails, so does delivery, which says why.
+        let _ = books.heed_events(&gateway, now_ms()).await;
+    }
+}
+
+/// For a gateway with no `[webhook]`, so that one which is added later does not get all of history.
+pub async fn pass_over_events(books: Arc<Books>, gateway: String) -> Infallible {
+    let mut has_warned = false;
+    loop {
+        match books.pass_over_events(&gateway, now_ms()).await {
+            Ok(Some(sender)) if !has_warned => {
+                has_warned = true;
+                tracing::warn!(
+                    sender,
+                    "this gateway has no [webhook] and a twin has one, so events are kept for that twin"
+                );
+            }
+            Ok(_) => {}
+            Err(error) => tracing::warn!(%error, "cannot note that events get no webhooks"),
         }
         sleep(FIRST_PAUSE).await;
     }

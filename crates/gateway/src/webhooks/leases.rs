@@ -8,7 +8,8 @@ use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use crate::books::{Books, Fate, Leased, Run};
+use super::fates::Fates;
+use crate::books::{Books, Leased};
 use crate::clock::{millis, now_ms};
 use crate::database::Result;
 
@@ -41,23 +42,36 @@ impl Leases {
         Ok(leased)
     }
 
-    /// Renews the leases of the runs `ids` until `delivery` gives their events' fates, and then notes those.
-    pub async fn hold(
-        &self,
-        ids: Vec<String>,
-        delivery: impl Future<Output = Vec<(Run, Vec<Fate>)>>,
-    ) -> Result<()> {
-        let mut delivery = std::pin::pin!(delivery);
-        loop {
-            let fates = timeout(RENEW_EVERY, &mut delivery).await;
-            let mut held = self.held.lock().await;
-            if let Ok(fates) = fates {
-                ids.iter().for_each(|id| _ = held.remove(id));
-                return self.books.finish_webhooks(&fates, now_ms()).await;
-            }
+    /// Keeps noting the `fates` of a round until all its calls have ended.
+    pub async fn hold(&self, fates: &Fates) {
+        while timeout(RENEW_EVERY, fates.all_ended.notified())
+            .await
+            .is_err()
+        {
             // If this fails, the events may come twice.
-            let _ = self.books.renew_webhooks(&ids, end_ms()).await;
+            let _ = self.note(fates).await;
         }
+        if let Err(error) = self.note(fates).await {
+            tracing::warn!(%error, "cannot note which webhooks were taken, so they will come again");
+            let mut held = self.held.lock().await;
+            fates
+                .snapshot()
+                .leased()
+                .iter()
+                .for_each(|(run, _)| _ = held.remove(&run.id));
+        }
+    }
+
+    /// Notes the fates that have come since the last time, and renews the leases of the other events.
+    pub async fn note(&self, fates: &Fates) -> Result<()> {
+        let mut held = self.held.lock().await;
+        let snapshot = fates.snapshot();
+        let runs = snapshot.leased();
+        self.books.note_webhooks(&runs, now_ms(), end_ms()).await?;
+        snapshot.mark_noted();
+        runs.iter().for_each(|(run, _)| _ = held.remove(&run.id));
+        held.extend(fates.snapshot().leased().into_iter().map(|(run, _)| run.id));
+        Ok(())
     }
 }
 

@@ -1,6 +1,7 @@
 //! One round of delivery: writing the bodies of leased events, starting their calls in order, and noting how those end.
 //!
-//! The next round begins once this one's calls have started, so a slow reply delays no later event.
+//! The next round begins once this one's calls have started, and each call's end is noted within half a second.
+//! So a slow reply delays no other event.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,12 +9,13 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use sha2::{Digest, Sha256};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trellis_ledger::Hash;
 
 use super::Webhooks;
+use super::fates::{Fates, Place};
 use super::leases::{LEASE_TIME, Leases};
 use crate::books::{Body, Books, Fate, Happenings, Leased, Run};
 use crate::clock::{millis, now_ms, timestamp};
@@ -44,9 +46,6 @@ pub struct Courier {
     lines: Arc<Semaphore>,
 }
 
-/// Of an event's run in its round, and of the event in that run.
-type Place = (usize, usize);
-
 /// An event on its way.
 struct Letter {
     place: Place,
@@ -62,8 +61,25 @@ impl Letter {
 }
 
 struct Round {
-    runs: Vec<(Run, Vec<Fate>)>,
-    calls: JoinSet<Vec<(Place, Fate)>>,
+    fates: Arc<Fates>,
+    calls: JoinSet<()>,
+}
+
+impl Round {
+    /// Those of the `places` to which the `call` gives no fate are given back.
+    fn start(
+        &mut self,
+        places: Vec<Place>,
+        call: impl Future<Output = Vec<(Place, Fate)>> + Send + 'static,
+    ) {
+        let fates = self.fates.clone();
+        fates.start(places.iter().copied());
+        let untried = Fate::Untried { due_ms: now_ms() };
+        self.calls.spawn(async move {
+            let given = call.await;
+            fates.end(places.into_iter().map(|it| (it, untried)).chain(given));
+        });
+    }
 }
 
 impl Courier {
@@ -88,23 +104,22 @@ impl Courier {
         if leased.is_empty() {
             return Ok(has_more);
         }
-        let untried = Fate::Untried { due_ms: now_ms() };
+        let (fates, leased_ms) = (Arc::new(Fates::new(leased)), now_ms());
         let mut round = Round {
-            runs: Vec::from_iter(
-                leased
-                    .iter()
-                    .map(|it| (it.clone(), vec![untried; it.events as usize])),
-            ),
+            fates: fates.clone(),
             calls: JoinSet::new(),
         };
-        let (hand_over, started) = oneshot::channel();
-        let ids = leased.iter().map(|it| it.id.clone()).collect();
-        let finishing = tokio::spawn(self.clone().finish(ids, started));
-        let has_started_all = self.start_calls(&mut round, leased).await;
-        let _ = hand_over.send(round);
+        let (courier, held) = (self.clone(), fates.clone());
+        tokio::spawn(async move { courier.leases.hold(&held).await });
+        let has_started_all = self.start_calls(&mut round, &fates.runs).await;
+        fates.give_back(leased_ms);
+        tokio::spawn(async move {
+            round.calls.join_all().await;
+            round.fates.all_ended.notify_one();
+        });
         // What is given back must go ahead of later events.
         if !matches!(has_started_all, Ok(true)) {
-            finishing.await.expect("no round panics");
+            self.leases.note(&fates).await?;
         }
         Ok(!has_started_all? || has_more)
     }
@@ -113,19 +128,19 @@ impl Courier {
     async fn start_calls(
         self: &Arc<Self>,
         round: &mut Round,
-        leased: Vec<Run>,
+        leased: &[Run],
     ) -> database::Result<bool> {
-        let happenings = Arc::new(self.books.happenings(&leased).await?);
+        let happenings = Arc::new(self.books.happenings(leased).await?);
         let write = async |books: Arc<Books>, runs: Vec<Run>, happenings: Arc<Happenings>| {
             books.write_bodies(&runs, &happenings).await
         };
-        let mut written = stream::iter(in_groups(leased))
+        let mut written = stream::iter(in_groups(leased.to_vec()))
             .map(|runs| tokio::spawn(write(self.books.clone(), runs, happenings.clone())))
             .buffered(WRITERS_AT_ONCE);
-        let (mut runs, mut last_start) = (round.runs.iter_mut().enumerate(), None);
+        let (mut runs, mut last_start) = (leased.iter().enumerate(), None);
         while let Some(group) = written.next().await {
             let last_start = *last_start.get_or_insert_with(|| Instant::now() + STARTING_TIME);
-            for (bodies, (number, (run, fates))) in
+            for (bodies, (number, run)) in
                 group.expect("no writer panics")?.into_iter().zip(&mut runs)
             {
                 let (mut letters, mut early) = (Vec::new(), Vec::new());
@@ -134,17 +149,19 @@ impl Courier {
                         Body::Whole(text) => letters.push(Letter::new(run, (number, place), text)),
                         Body::Early(_, transfer) => early.push(((number, place), transfer)),
                         Body::Missing => {
-                            fates[place] = Fate::Untried {
-                                due_ms: now_ms() + millis(LEASE_TIME),
-                            }
+                            let due_ms = now_ms() + millis(LEASE_TIME);
+                            round
+                                .fates
+                                .end([((number, place), Fate::Untried { due_ms })]);
                         }
                     }
                 }
                 if !early.is_empty() {
+                    let places = early.iter().map(|(place, _)| *place).collect();
                     let later = self
                         .clone()
                         .follow_up(run.clone(), early, happenings.clone());
-                    round.calls.spawn(async { later.await.unwrap_or_default() });
+                    round.start(places, async { later.await.unwrap_or_default() });
                 }
                 for call in self.in_calls(letters) {
                     let line = timeout_at(last_start, self.lines.clone().acquire_owned()).await;
@@ -152,7 +169,7 @@ impl Courier {
                         return Ok(false);
                     }
                     let (courier, attempts) = (self.clone(), run.attempts);
-                    round.calls.spawn(async move {
+                    round.start(call.iter().map(|it| it.place).collect(), async move {
                         let _line = line;
                         courier.call(call, attempts).await
                     });
@@ -225,21 +242,6 @@ impl Courier {
             (it.place, Fate::Failed { due_ms })
         };
         letters.iter().enumerate().map(fate).collect()
-    }
-
-    async fn finish(self: Arc<Self>, ids: Vec<String>, started: oneshot::Receiver<Round>) {
-        let delivery = async {
-            let Ok(Round { mut runs, calls }) = started.await else {
-                return Vec::new();
-            };
-            for ((run, place), fate) in calls.join_all().await.into_iter().flatten() {
-                runs[run].1[place] = fate;
-            }
-            runs
-        };
-        if let Err(error) = self.leases.hold(ids, delivery).await {
-            tracing::warn!(%error, "cannot note which webhooks were taken, so they will come again");
-        }
     }
 }
 

@@ -12,23 +12,10 @@ use crate::database::{Result, Session};
 const MOST_EXCEPTIONS: usize = 128;
 
 impl Books {
-    /// From now on, events get webhooks.
-    pub async fn heed_events(&self) -> Result<()> {
-        let sql = "UPDATE webhook_cursor SET is_passing = 0 WHERE is_passing = 1";
-        self.database.write().await?.execute(sql, vec![]).await
-    }
-
     /// Whether no event has to wait for its ledger to be saved.
     pub fn has_all_news(&self) -> bool {
         let saved = self.postings().borrow().last.sequence;
         self.working.news.after(saved).is_some()
-    }
-
-    /// Whether some events may have no row yet.
-    pub(super) async fn has_new_events(&self) -> Result<bool> {
-        let sql = "SELECT 1 FROM posted_events WHERE ledger >= (SELECT ledger FROM webhook_cursor) LIMIT 1";
-        let mut session = self.database.even_if_behind().read().await?;
-        Ok(session.first::<()>(sql, vec![]).await?.is_some())
     }
 
     /// A delivery mark that is true, if that says more than the log's.

@@ -9,6 +9,7 @@ mod bodies;
 mod cursor;
 mod queue;
 mod replay;
+mod senders;
 
 use serde::Serialize;
 use trellis_books::rows::Events;

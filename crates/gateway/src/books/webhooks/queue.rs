@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use serde_json::json;
 use trellis_books::rows::Events;
 
 use super::cursor::{lock_cursor, read_mark, write_cursor};
@@ -22,8 +21,14 @@ const LEDGERS_AT_ONCE: usize = 1_000;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Fate {
     Taken,
-    Failed { due_ms: u64 },
-    Untried { due_ms: u64 },
+    Failed {
+        due_ms: u64,
+    },
+    Untried {
+        due_ms: u64,
+    },
+    /// Its call has not ended, so it stays leased.
+    UnderWay,
 }
 
 pub struct Leased {
@@ -80,7 +85,7 @@ impl Books {
     /// The rest, which the delivery mark covers, count as taken now. So a replay since any earlier time has them.
     ///
     /// The cursor passes no `unsaved` ledger, since the books may yet follow another chain from there.
-    async fn enqueue(
+    pub(super) async fn enqueue(
         &self,
         session: &mut Session,
         mut cursor: u64,
@@ -134,23 +139,13 @@ impl Books {
         Ok(Leased { runs, has_more })
     }
 
-    /// Keeps the `leased` runs this gateway's until `until_ms`.
-    pub async fn renew_webhooks(&self, leased: &[String], until_ms: u64) -> Result<()> {
-        let rows = Vec::from_iter(
-            leased
-                .iter()
-                .map(|id| json!({ "id": id, "due_ms": until_ms })),
-        );
-        let sql = "UPDATE webhooks SET due_ms = given.due_ms FROM given
-            WHERE webhooks.id = given.id AND webhooks.attempts > 0 AND webhooks.due_ms < given.due_ms";
-        let mut session = self.database.transaction().await?;
-        lock_cursor(&mut session).await?;
-        session.execute_given(RUN.table, &rows, sql).await?;
-        session.commit().await
-    }
-
-    /// Notes the fate of each event of the `leased` runs.
-    pub async fn finish_webhooks(&self, leased: &[(Run, Vec<Fate>)], now_ms: u64) -> Result<()> {
+    /// Notes the fate of each event of the `leased` runs. Those that are under way stay this gateway's until `until_ms`.
+    pub async fn note_webhooks(
+        &self,
+        leased: &[(Run, Vec<Fate>)],
+        now_ms: u64,
+        until_ms: u64,
+    ) -> Result<()> {
         let fates = HashMap::<_, _>::from_iter(leased.iter().map(|(run, fates)| (&run.id, fates)));
         let (mut session, mut rows) = (self.database.transaction().await?, Vec::new());
         lock_cursor(&mut session).await?;
@@ -164,6 +159,7 @@ impl Books {
             rows.extend(run.split_by(fates).map(|(mut part, fate)| {
                 match *fate {
                     Fate::Taken => (part.due_ms, part.taken_ms) = (None, Some(now_ms)),
+                    Fate::UnderWay => part.due_ms = Some(until_ms),
                     Fate::Failed { due_ms } => part.due_ms = Some(due_ms),
                     Fate::Untried { due_ms } => {
                         (part.due_ms, part.attempts) = (Some(due_ms), run.attempts - 1)
@@ -190,24 +186,6 @@ impl Books {
             .execute(sql, vec![now_ms.into(), latest_ms.into()])
             .await?;
         session.commit().await
-    }
-
-    /// The events so far get no webhook, but for those that a gateway which had one did not come to.
-    pub async fn pass_over_events(&self, now_ms: u64) -> Result<()> {
-        while self.has_new_events().await? {
-            let mut session = self.database.transaction().await?;
-            let cursor = lock_cursor(&mut session).await?;
-            let sql = "SELECT 1 FROM webhook_cursor WHERE is_passing = 0";
-            if session.first::<()>(sql, vec![]).await?.is_none() {
-                break;
-            }
-            self.enqueue(&mut session, cursor, ROWS_AT_ONCE, &[], (now_ms, now_ms))
-                .await?;
-            session.commit().await?;
-        }
-        let sql = "UPDATE webhook_cursor SET is_passing = 1, ledger = COALESCE((SELECT MAX(ledger) FROM posted_events), 0) + 1
-            WHERE is_passing = 0 OR ledger <= (SELECT MAX(ledger) FROM posted_events)";
-        self.database.write().await?.execute(sql, vec![]).await
     }
 }
 

@@ -15,6 +15,9 @@ use crate::database::Session;
 use crate::error::{ApiError, ErrorCode};
 use crate::model::check_text;
 
+/// Every lease ends within this time of now, also if the twins' clocks differ by some seconds.
+const LEASE_SPAN_MS: u64 = 10_000;
+
 #[derive(Serialize, ToSchema)]
 pub struct TakenWebhook {
     /// Its header `webhook-id`.
@@ -100,6 +103,9 @@ impl Books {
             if let (Some(id), None) = (request.id.as_ref().or(request.since_id.as_ref()), &cursor) {
                 single_out(&mut session, id, request.since_id.is_some()).await?;
             }
+            if request.id.is_none() && cursor.is_none() {
+                keep_due(&mut session, now_ms).await?;
+            }
             let mut runs = taken(&mut session, conditions, cursor.as_deref(), ROWS_AT_ONCE).await?;
             cursor = end_page(&mut runs, ROWS_AT_ONCE, place_in_list);
             let due = runs
@@ -116,13 +122,31 @@ impl Books {
             }
         }
     }
+
+    /// Whether the webhook `id` has been asked for again since it was taken at `taken_ms`.
+    pub async fn was_replayed_since(&self, id: &str, taken_ms: u64) -> Result<bool, ApiError> {
+        let run = run_of(&mut self.database.read().await?, id).await?;
+        Ok(run.is_some_and(|it| it.due_ms.is_some() || it.taken_ms != Some(taken_ms)))
+    }
+}
+
+/// The back end may have taken, and lost, events whose calls are under way or have only just ended. So those are sent once more.
+async fn keep_due(session: &mut Session, now_ms: u64) -> Result<(), ApiError> {
+    let sql = "UPDATE webhooks SET attempts = 0 WHERE due_ms BETWEEN $1 AND $2 AND attempts > 0";
+    let span = [now_ms.saturating_sub(LEASE_SPAN_MS), now_ms + LEASE_SPAN_MS];
+    Ok(session.execute(sql, span.map(Into::into).into()).await?)
+}
+
+/// The only run that could have the webhook `id`.
+async fn run_of(session: &mut Session, id: &str) -> Result<Option<Run>, ApiError> {
+    check_text("an id", id)?;
+    let sql = "SELECT * FROM webhooks WHERE id <= $1 AND (id = $1 OR body IS NULL) ORDER BY id DESC LIMIT 1";
+    Ok(session.first(sql, vec![id.into()]).await?)
 }
 
 /// Gives the webhook `id` a row to itself.
 async fn single_out(session: &mut Session, id: &str, needs_order: bool) -> Result<(), ApiError> {
-    check_text("an id", id)?;
-    let sql = "SELECT * FROM webhooks WHERE id <= $1 AND (id = $1 OR body IS NULL) ORDER BY id DESC LIMIT 1";
-    let run = session.first::<Run>(sql, vec![id.into()]).await?;
+    let run = run_of(session, id).await?;
     let unknown =
         || ErrorCode::NotFound.because("no webhook with that id was taken in the last 30 days");
     let run = run.filter(|it| it.taken_ms.is_some()).ok_or_else(unknown)?;

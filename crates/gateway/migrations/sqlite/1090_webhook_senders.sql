@@ -1,0 +1,2 @@
+-- See `../postgres`.
+CREATE TABLE webhook_senders (id TEXT PRIMARY KEY, seen_ms INTEGER NOT NULL) STRICT;

@@ -1,0 +1,63 @@
+//! Which of the gateways on this database have a `[webhook]`. They share one cursor, so events are passed over only if none has.
+
+use trellis_books::DAY_MS;
+
+use super::ROWS_AT_ONCE;
+use super::cursor::lock_cursor;
+use crate::books::Books;
+use crate::database::Result;
+
+/// Events are kept this long for a gateway that has a webhook and is down.
+const ABSENCE_MS: u64 = 7 * DAY_MS;
+/// So that a gateway at rest writes little.
+const RENEWAL_MS: u64 = DAY_MS / 24;
+
+impl Books {
+    /// From now on, events get webhooks, since the `gateway` sends them.
+    pub async fn heed_events(&self, gateway: &str, now_ms: u64) -> Result<()> {
+        let mut session = self.database.transaction().await?;
+        lock_cursor(&mut session).await?;
+        let sql = format!(
+            "INSERT INTO webhook_senders VALUES ($1, $2)
+            ON CONFLICT (id) DO UPDATE SET seen_ms = $2 WHERE abs(webhook_senders.seen_ms - $2) > {RENEWAL_MS}"
+        );
+        session
+            .execute(&sql, vec![gateway.into(), now_ms.into()])
+            .await?;
+        let sql = "UPDATE webhook_cursor SET is_passing = 0 WHERE is_passing = 1";
+        session.execute(sql, vec![]).await?;
+        session.commit().await
+    }
+
+    /// For a `gateway` that has no webhook. Unless another has, whose name this returns, the events so far get none, but for those
+    /// that a gateway which had one did not come to.
+    pub async fn pass_over_events(&self, gateway: &str, now_ms: u64) -> Result<Option<String>> {
+        loop {
+            let mut session = self.database.transaction().await?;
+            let cursor = lock_cursor(&mut session).await?;
+            let sql = "DELETE FROM webhook_senders WHERE id = $1 OR seen_ms < $2";
+            session
+                .execute(
+                    sql,
+                    vec![gateway.into(), now_ms.saturating_sub(ABSENCE_MS).into()],
+                )
+                .await?;
+            if let Some((sender,)) = session
+                .first("SELECT id FROM webhook_senders", vec![])
+                .await?
+            {
+                return session.commit().await.map(|()| Some(sender));
+            }
+            let owed = "SELECT 1 FROM webhook_cursor WHERE is_passing = 0 AND ledger <= (SELECT MAX(ledger) FROM posted_events)";
+            if session.first::<()>(owed, vec![]).await?.is_none() {
+                let sql = "UPDATE webhook_cursor SET is_passing = 1, ledger = COALESCE((SELECT MAX(ledger) FROM posted_events), 0) + 1
+                    WHERE is_passing = 0 OR ledger <= (SELECT MAX(ledger) FROM posted_events)";
+                session.execute(sql, vec![]).await?;
+                return session.commit().await.map(|()| None);
+            }
+            self.enqueue(&mut session, cursor, ROWS_AT_ONCE, &[], (now_ms, now_ms))
+                .await?;
+            session.commit().await?;
+        }
+    }
+}
