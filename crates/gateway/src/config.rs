@@ -27,6 +27,11 @@ pub const CONFIG: &str = "gateway.toml";
 /// Standard Webhooks asks for this much. Whoever guesses a secret can tell the back end of money that never came.
 const LEAST_SECRET_BYTES: usize = 24;
 pub const MAX_BATCH_SIZE: usize = 500;
+/// How a comment begins that has a [`Fingerprint`].
+pub(crate) const RECORDING: &str = "# The gateway removes this line once it has recorded the edit ";
+
+/// Stands for a file's tokens, rules and partners, with a revision.
+pub type Fingerprint = [u8; 8];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -39,6 +44,12 @@ pub struct Config {
     pub path: PathBuf,
     #[serde(skip)]
     pub modified_ms: u64,
+    /// The edits of this file that a gateway had begun to record.
+    #[serde(skip)]
+    pub recording: Vec<Fingerprint>,
+    /// After a reload, the digest of the file that the gateway had before.
+    #[serde(skip)]
+    pub replaces: Option<trellis_books::Id>,
     /// The hash of the genesis.
     pub network: Hash,
     /// See [`firm_name`].
@@ -284,6 +295,8 @@ impl Config {
             revision: 0,
             path: PathBuf::new(),
             modified_ms: 0,
+            recording: Vec::new(),
+            replaces: None,
             restarts: Restarts::default(),
             network,
             firm: firm.into(),
@@ -308,8 +321,13 @@ impl Config {
         let modified_ms = modified_ms(path).map_err(|error| SetupError::file(path, error))?;
         let text = read_file(path)?;
         refuse_former_settings(&text).map_err(|step| SetupError::file(path, step))?;
-        let mut config: Config =
-            toml::from_slice(&text).map_err(|error| SetupError::file(path, error))?;
+        let mut config: Config = toml::from_slice(&text)
+            .map_err(|error| SetupError::file(path, describe_slip(&text, &error)))?;
+        let text = String::from_utf8_lossy(&text);
+        let edits = text.lines().filter_map(|it| it.strip_prefix(RECORDING));
+        config.recording = edits
+            .filter_map(|it| hex::FromHex::from_hex(it).ok())
+            .collect();
         (config.path, config.modified_ms) = (path.into(), modified_ms);
         let folder = path.parent().unwrap_or(Path::new(""));
         config.resolve_paths(folder);
@@ -467,12 +485,14 @@ impl Config {
             .chain(&compliance.screening_url);
         for text in partners.chain(hooks) {
             let Ok(url) = reqwest::Url::parse(text) else {
-                return refuse(format!("{text:?} is no URL"));
+                let shown = text.rsplit('@').next().and_then(|it| it.split('?').next());
+                return refuse(format!("{:?} is no URL", shown.unwrap_or_default()));
             };
             let is_local = matches!(url.host_str(), Some("localhost" | "127.0.0.1" | "[::1]"));
             if url.scheme() != "https" && !is_local && !self.allow_plain_http {
                 return refuse(format!(
-                    "{url} must be https, unless allow_plain_http = true"
+                    "{} must be https, unless allow_plain_http = true",
+                    url.origin().ascii_serialization()
                 ));
             }
         }
@@ -482,6 +502,20 @@ impl Config {
 
 fn default_audit_mark_file() -> PathBuf {
     "last-ledger.audit".into()
+}
+
+/// The parser's own message quotes the line and any value of the wrong type, and either may hold a secret.
+fn describe_slip(text: &[u8], error: &toml::de::Error) -> String {
+    let before = text.iter().take(error.span().map_or(0, |it| it.start));
+    let line = 1 + before.filter(|it| **it == b'\n').count();
+    let message = error.message();
+    match message
+        .rsplit_once(", expected ")
+        .filter(|_| message.starts_with("invalid "))
+    {
+        Some((_, expected)) => format!("TOML parse error at line {line}: expected {expected}"),
+        None => format!("TOML parse error at line {line}: {message}"),
+    }
 }
 
 /// Says what to do about a setting from before gateways had accounts.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use trellis_books::records::Setting;
-use trellis_books::{Authority, Change, Request};
+use trellis_books::{Authority, Change, Decision, Request};
 use trellis_client::wallet::Nodes;
 use trellis_ledger::trust::{self, SignedEdit};
 use trellis_ledger::{Amendment, PublicKey};
@@ -16,7 +16,7 @@ use crate::error::{ErrorCode, Reply, SetupError};
 use crate::intake::grounds;
 use crate::model::{CustomerDetails, id_or_phone};
 use crate::office::Office;
-use crate::orders::Orders;
+use crate::orders::{Orders, unrecorded};
 use crate::rotation::Rotation;
 use crate::service::Engine;
 use crate::sweeper::OlderOutputs;
@@ -45,6 +45,7 @@ impl Operator {
                     .map_or(SetupError::NotCaughtUp, SetupError::Config));
             }
         }
+        books.learn_of_rules().await;
         Ok(Operator {
             config: config.clone(),
             office: Office::new(books.clone(), Nodes::new(engine.nodes.clone())?),
@@ -110,7 +111,10 @@ impl Operator {
             &own,
             Instant::now() + PATIENCE,
         );
-        asked.await.map(drop)
+        match asked.await?.decision {
+            Decision::Done => Ok(()),
+            decision => Err(unrecorded(decision)),
+        }
     }
 
     /// Until that customer has money, and every deposit is in the account.

@@ -31,7 +31,7 @@ pub struct Reloader {
 impl Reloader {
     /// It ends only if the log refuses a file before it has taken any.
     pub async fn run(self, mut hangups: Signal) -> SetupError {
-        let (mut recorded, mut is_reloaded, mut is_due) = (None, false, true);
+        let (mut has_recorded, mut is_reloaded, mut is_due) = (false, false, true);
         loop {
             // Recording needs a ledger, and the next reload must not wait for one.
             tokio::select! {
@@ -40,13 +40,10 @@ impl Reloader {
                 },
                 outcome = self.record(is_reloaded), if is_due => {
                     is_due = false;
-                    match (outcome, recorded.clone()) {
-                        (Ok(()), _) => recorded = Some(self.policy.config()),
-                        (Err(error), None) => return error,
-                        (Err(error), Some(before)) => {
-                            self.policy.replace_file(before);
-                            self.refuse("the tokens and rules stay as they were", &error);
-                        }
+                    match outcome {
+                        Ok(()) => has_recorded = true,
+                        Err(error) if has_recorded => self.refuse("the log's tokens and rules stay as they were", &error),
+                        Err(error) => return error,
                     }
                 }
             }
@@ -76,11 +73,11 @@ impl Reloader {
         self.metrics.reload_failed.set(0);
         let taken = Config::load(&self.first.path).and_then(|config| {
             self.reload_certificates(&config);
-            self.policy.check_file(&config)?;
-            for setting in needing_restart(&self.first, &config) {
+            let changed = needing_restart(&self.first, &config);
+            self.policy.replace_file(config)?;
+            for setting in changed {
                 tracing::warn!("`{setting}` has changed, and takes a restart to count in full");
             }
-            self.policy.replace_file(config.into());
             Ok(())
         });
         let refuse = |error: &_| self.refuse("the tokens and rules stay as they were", error);

@@ -2,12 +2,14 @@
 //! customer gets its address under that seed.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep};
 use trellis_books::records::Profile;
+use trellis_books::rows::Head;
 use trellis_books::{Authority, Decision, Request, Text};
 use trellis_client::Client;
 
@@ -42,7 +44,7 @@ impl Rotation {
     pub async fn run(self) -> Infallible {
         let (mut postings, mut moved) = (self.books.postings(), (0, 0));
         let _ = postings.wait_for(|head| self.books.is_recent(head)).await;
-        while self.books.seed_in_force() < self.books.seeds().newest()
+        while (self.books.seed_in_force()).is_ok_and(|it| it < self.books.seeds().newest())
             && let Err(error) = self.replace_key().await
         {
             tracing::warn!(%error, "cannot move to the newest seed");
@@ -52,10 +54,9 @@ impl Rotation {
             sleep(PAUSE_AFTER_FAILURE).await;
         }
         loop {
-            let seed = self.books.seed_in_force();
-            let from = if seed == moved.0 { moved.1 } else { 0 };
-            if seed > 0 {
-                moved = (seed, self.move_customers(seed, from).await);
+            if let Ok(seed @ 1..) = self.books.seed_in_force() {
+                let from = if seed == moved.0 { moved.1 } else { 0 };
+                moved = (seed, self.move_customers(seed, seed, from).await);
             }
             let _ = postings.changed().await;
         }
@@ -72,10 +73,11 @@ impl Rotation {
         }
         self.replace_key().await?;
         let mut postings = self.books.postings();
-        while self.books.seed_in_force() < seed {
+        while self.books.seed_in_force().is_ok_and(|it| it < seed) {
             let _ = postings.changed().await;
         }
-        self.move_customers(seed, 0).await;
+        // A gateway whose files were misnamed may have recorded too high a number.
+        self.move_customers(seed, u32::MAX, 0).await;
         Ok(seed)
     }
 
@@ -84,15 +86,15 @@ impl Rotation {
         replace_key(&network, self.books.seeds()).await
     }
 
-    /// Those whose addresses have serials `from` on. Returns the next serial.
-    async fn move_customers(&self, seed: u32, mut from: u64) -> u64 {
+    /// Those whose addresses have serials `from` on, and seeds with numbers `below` that one. Returns the next serial.
+    async fn move_customers(&self, seed: u32, below: u32, mut from: u64) -> u64 {
         loop {
             let known = self.books.postings().borrow().addresses;
             if from >= known {
                 return from;
             }
             let end = known.min(from + ADDRESSES_AT_ONCE);
-            match self.move_some(seed, from, end).await {
+            match self.move_some(seed, below, from..end).await {
                 Ok(true) => from = end,
                 Ok(false) => {}
                 Err(error) => {
@@ -104,9 +106,18 @@ impl Rotation {
     }
 
     /// Returns whether no other change of those customers came between.
-    async fn move_some(&self, seed: u32, from: u64, end: u64) -> Result<bool, ApiError> {
+    async fn move_some(
+        &self,
+        seed: u32,
+        below: u32,
+        serials: Range<u64>,
+    ) -> Result<bool, ApiError> {
         let sql = "SELECT DISTINCT customer FROM posted_addresses WHERE serial >= $1 AND serial < $2 AND seed < $3";
-        let params = vec![from.into(), end.into(), u64::from(seed).into()];
+        let params = vec![
+            serials.start.into(),
+            serials.end.into(),
+            u64::from(below).into(),
+        ];
         let ids: Vec<(String,)> = self.books.database.read().await?.query(sql, params).await?;
         let ids = Vec::from_iter(ids.into_iter().filter_map(|(id,)| Text::new(id).ok()));
         let found = self.books.look(move |rows| {
@@ -114,22 +125,26 @@ impl Rotation {
                 .iter()
                 .filter_map(|id| Some(rows.tables.customers.get(id)?.profile.clone()));
             (
-                Vec::from_iter(profiles.filter(|it| it.seed < seed)),
-                rows.head.last.sequence,
+                Vec::from_iter(profiles.filter(|it| it.seed < below)),
+                rows.head.clone(),
             )
         });
-        let (profiles, since) = found.await?;
-        let changes = profiles.into_iter().map(|profile| async move {
-            let key = self.books.seeds().key(seed, profile.id.as_str());
-            let address = key
-                .ok_or_else(|| ErrorCode::TryLater.because("a seed is missing"))?
-                .public();
-            let change = Profile {
+        let (profiles, head) = found.await?;
+        if self.books.seed_of(&head)? != seed {
+            // A later change has begun, which moves them all.
+            return Ok(true);
+        }
+        let (keys, since) = (&self.books.seeds().all()[seed as usize], head.last.sequence);
+        let moved = profiles.into_iter().filter_map(|profile| {
+            let address = keys.customer(profile.id.as_str()).public();
+            (address != profile.address).then_some(Profile {
                 address,
                 seed,
                 ..profile
-            }
-            .into();
+            })
+        });
+        let changes = moved.map(|profile| async move {
+            let change = profile.into();
             let deadline = Instant::now() + RECORDING_TIME;
             self.intake
                 .ask(
@@ -146,12 +161,18 @@ impl Rotation {
 
 impl Books {
     /// The number of the seed that has the account's key. New addresses come from it.
-    pub fn seed_in_force(&self) -> u32 {
-        let key = self.postings().borrow().account.as_ref().map(|it| it.key);
-        let seeds = self.seeds().all();
-        let found = seeds
-            .iter()
-            .position(|it| Some(it.account().view.signer) == key);
-        found.unwrap_or(0) as u32
+    pub fn seed_in_force(&self) -> Result<u32, ApiError> {
+        self.seed_of(&self.postings().borrow())
+    }
+
+    /// For a status. A seed that this process lacks counts as the next.
+    pub fn shown_seed(&self) -> u32 {
+        self.seed_in_force().unwrap_or(self.seeds().newest() + 1)
+    }
+
+    /// It fails if this process lacks that seed's file, although a twin has it and goes on posting.
+    pub(crate) fn seed_of(&self, head: &Head) -> Result<u32, ApiError> {
+        let found = (head.account.as_ref()).map_or(Some(0), |it| self.seeds().number_of(&it.key));
+        found.ok_or_else(|| ErrorCode::Paused.because(self.seeds().missing()))
     }
 }

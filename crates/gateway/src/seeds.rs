@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use trellis_books::AccountKeys;
+use trellis_books::rows::Address;
 use trellis_keys::key_file::{self, KeyFileError};
 use trellis_ledger::{PublicKey, SecretKey};
 
@@ -45,17 +46,34 @@ impl Seeds {
             first_file: first_file.into(),
             ..Seeds::of(&read_seed(first_file).await?)
         };
-        seeds.read_more().await?;
+        let later = seeds.read_later(1).await?;
+        seeds.known.write().extend(later);
         Ok(seeds)
     }
 
-    /// Reads the files that have appeared since.
-    pub async fn read_more(&self) -> Result<(), SetupError> {
+    /// Takes the files that have appeared since, if one of them gives the account's `key`. So a wrong file can still be replaced.
+    pub async fn read_until(&self, key: &PublicKey) -> Result<(), SetupError> {
+        let next = self.newest() + 1;
+        let later = self.read_later(next).await?;
+        let Some(place) = later.iter().position(|it| it.account().view.signer == *key) else {
+            let why = "it is not the seed that the account has moved to; replace it";
+            return (later.is_empty().then_some(()))
+                .ok_or_else(|| SetupError::file(&self.file(next), why));
+        };
+        let mut known = self.known.write();
+        if known.len() == next as usize {
+            known.extend_from_slice(&later[..=place]);
+        }
+        Ok(())
+    }
+
+    /// Those from the number `first` on that have files.
+    async fn read_later(&self, first: u32) -> Result<Vec<Arc<Keys>>, SetupError> {
+        let mut all = self.known.read()[..first as usize].to_vec();
         loop {
-            let next = self.newest() + 1;
-            let path = self.file(next);
+            let path = self.file(all.len() as u32);
             let Ok(written_ms) = modified_ms(&path) else {
-                return Ok(());
+                return Ok(all.split_off(first as usize));
             };
             if *self.refused_ms.lock() == Some(written_ms) {
                 return Err(SetupError::file(
@@ -67,19 +85,14 @@ impl Seeds {
             if let Err(KeyFileError::Token(..)) = seed {
                 *self.refused_ms.lock() = Some(written_ms);
             }
-            let (keys, mut known) = (Keys::from_seed(&seed?), self.known.write());
-            if known.len() != next as usize {
-                continue;
-            } else if known
-                .iter()
-                .any(|it| it.identity().public() == keys.identity().public())
-            {
+            let keys = Keys::from_seed(&seed?);
+            if (all.iter()).any(|it| it.identity().public() == keys.identity().public()) {
                 return Err(SetupError::file(
                     &path,
                     "it holds an earlier seed; make a new one",
                 ));
             }
-            known.push(keys.into());
+            all.push(keys.into());
         }
     }
 
@@ -133,6 +146,13 @@ impl Seeds {
     pub fn key(&self, seed: u32, customer: &str) -> Option<SecretKey> {
         let keys = self.known.read().get(seed as usize)?.clone();
         Some(keys.customer(customer))
+    }
+
+    /// A record's number for a seed is only a hint, since the gateway that wrote it may have had its files under other names.
+    pub fn key_of(&self, holder: &Address) -> Option<SecretKey> {
+        let seeds = [holder.seed].into_iter().chain(0..=self.newest());
+        let mut keys = seeds.filter_map(|seed| self.key(seed, holder.customer.as_str()));
+        keys.find(|it| it.public() == holder.address)
     }
 
     /// One for each seed, oldest first.

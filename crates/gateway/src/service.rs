@@ -231,7 +231,13 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
     if let Some(part) = &config.remittances {
         let (identity, keys) = Identity::read(&part.certificate_file, books)?;
         certificates.partner = Some(identity.clone());
-        let partners = Arc::new(Partners::new(&identity, &part.partners, &http, books));
+        let partners = Arc::new(Partners::new(
+            &identity,
+            &part.partners,
+            &http,
+            books,
+            policy.clone(),
+        ));
         let payees = Arc::new(Payees::new(books, part, webhooks, partners.clone()));
         let desk = Arc::new(Desk::new(part, books.clone(), orders.clone())?);
         let authorizer = Authorizer::new(books, intake.clone(), payees.clone(), desk.clone());
@@ -327,6 +333,7 @@ pub(crate) async fn open(config: &Config) -> Result<(Arc<Books>, Vec<Client>), S
     };
     let begin = async |seeds: &Seeds| account::begin(config, seeds, &nodes).await;
     let books = Books::open(database, owner, begin).await?;
+    books.learn_of_rules().await;
     Ok((books.into(), nodes))
 }
 

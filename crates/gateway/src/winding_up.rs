@@ -24,6 +24,7 @@ pub struct WindingUp<'a> {
     operator: &'a Operator,
     orders: Orders,
     token: Credential,
+    key_prefix: String,
 }
 
 /// A customer's id, and the address that is to get its money.
@@ -36,6 +37,8 @@ pub struct PaidOut<'a> {
     pub claimant: &'a Claimant,
     pub balance: Balance,
     pub outcome: Result<Payment, ApiError>,
+    /// The ids of the holds that were voided for it.
+    pub voided: Vec<String>,
 }
 
 impl<'a> WindingUp<'a> {
@@ -53,7 +56,11 @@ impl<'a> WindingUp<'a> {
         };
         let engine = &operator.engine;
         engine.policy.record_file(&engine.intake).await?;
+        let key_prefix = engine
+            .books
+            .look(|rows| rows.tables.key_prefix().to_string());
         Ok(WindingUp {
+            key_prefix: key_prefix.await.map_err(|_| SetupError::NotCaughtUp)?,
             orders: Orders::new(engine.books.clone(), engine.intake.clone(), None),
             operator,
             token: Scope::Pay.held_by(&name),
@@ -92,9 +99,6 @@ impl<'a> WindingUp<'a> {
     async fn pay_one(&self, claimant: &'a Claimant) -> Reply<Vec<PaidOut<'a>>> {
         let mut paid = Vec::new();
         for balance in self.operator.office.balances(&claimant.id).await? {
-            if balance.on_hold.is_some() {
-                self.void_holds(&claimant.id).await?;
-            }
             let request = PaymentRequest {
                 from: claimant.id.clone(),
                 to: claimant.address.clone(),
@@ -102,9 +106,23 @@ impl<'a> WindingUp<'a> {
                 asset: balance.asset.clone(),
                 reference: None,
             };
-            let key = format!("wind-up-{:032x}", rand::random::<u128>());
+            let (mut outcome, mut voided) = (self.order(&request).await, Vec::new());
+            let lacks_funds = outcome
+                .as_ref()
+                .is_err_and(|it| it.code == ErrorCode::InsufficientFunds);
+            let assets = self.operator.engine.books.assets();
+            if lacks_funds
+                && assets
+                    .parse_or_zero(&balance.under_review, &balance.asset)?
+                    .units
+                    == 0
+            {
+                voided = self.void_holds(&claimant.id, &balance.asset).await?;
+                outcome = self.order(&request).await;
+            }
             paid.push(PaidOut {
-                outcome: self.orders.pay(&self.token, &key, &request, WAIT).await,
+                outcome,
+                voided,
                 claimant,
                 balance,
             });
@@ -112,8 +130,14 @@ impl<'a> WindingUp<'a> {
         Ok(paid)
     }
 
-    /// Money on hold is still its payer's, and no back end is left to capture it.
-    async fn void_holds(&self, payer: &str) -> Reply<()> {
+    async fn order(&self, request: &PaymentRequest) -> Reply<Payment> {
+        let key = format!("{}wind-up-{:032x}", self.key_prefix, rand::random::<u128>());
+        self.orders.pay(&self.token, &key, request, WAIT).await
+    }
+
+    /// Money on hold is still its payer's, and no back end is left to capture it. Returns their ids.
+    async fn void_holds(&self, payer: &str, asset: &str) -> Reply<Vec<String>> {
+        let (mut voided, mut cursor) = (Vec::new(), None::<String>);
         let open = HoldFilter {
             from: Some(payer.into()),
             status: Some(HoldStatus::Open),
@@ -124,15 +148,18 @@ impl<'a> WindingUp<'a> {
                 .operator
                 .engine
                 .books
-                .search_holds(&open, None, HOLDS_AT_ONCE)
+                .search_holds(&open, cursor.as_deref(), HOLDS_AT_ONCE)
                 .await?;
-            let voids = page.holds.iter().map(|it| {
+            let holds = Vec::from_iter(page.holds.into_iter().filter(|it| it.asset == asset));
+            let voids = holds.iter().map(|it| {
                 self.orders
                     .end_intent(&self.token, IntentKind::Hold, &it.id)
             });
             future::try_join_all(voids).await?;
-            if page.next.is_none() {
-                return Ok(());
+            voided.extend(holds.into_iter().map(|it| it.id));
+            cursor = page.next;
+            if cursor.is_none() {
+                return Ok(voided);
             }
         }
     }

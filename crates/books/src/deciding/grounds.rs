@@ -62,6 +62,10 @@ pub enum Premise {
         customer: Option<Text>,
     },
     NoCustomer(Text),
+    /// The policy in force is the one that this ledger recorded.
+    Policy {
+        changed: u64,
+    },
     /// The version of a treasury order, or that there is none with that id.
     TreasuryOrder {
         id: Id,
@@ -160,6 +164,10 @@ impl Premise {
             Premise::TreasuryOrder { id, version } => {
                 draft.await_changes(&Subject::Intent(*id))?;
                 (draft.books.tables.treasury_orders.get(id)).map(|it| it.version) == *version
+            }
+            Premise::Policy { changed } => {
+                draft.await_changes(&Subject::Setting(SettingName::Policy))?;
+                draft.books.head.policy_changed == *changed
             }
             Premise::NoCustomer(id) => {
                 draft.await_changes(&Subject::Customer(id.clone()))?;

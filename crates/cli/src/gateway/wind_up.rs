@@ -29,20 +29,35 @@ pub async fn run(operator: &Operator, args: &Args) -> Result<ExitCode> {
         bail!("{}: line {}: {error}", refused(), lines[place]);
     }
     let mut report = csv::Writer::from_writer(std::io::stdout());
-    report.write_record(["id", "amount", "asset", "outcome", "ledger_payment"])?;
+    report.write_record([
+        "id",
+        "amount",
+        "asset",
+        "outcome",
+        "ledger_payment",
+        "voided_holds",
+    ])?;
     let mut payments = std::pin::pin!(winding_up.pay(&claimants));
     while let Some(paid) = payments.try_next().await? {
         for PaidOut {
             claimant,
             balance,
             outcome,
+            voided,
         } in paid
         {
             let (outcome, id) = match outcome {
                 Ok(payment) => (json!(payment.status), Some(payment.ledger_payment)),
                 Err(error) => (json!(error.code), None),
             };
-            report.serialize((&claimant.id, balance.amount, balance.asset, outcome, id))?;
+            report.serialize((
+                &claimant.id,
+                balance.amount,
+                balance.asset,
+                outcome,
+                id,
+                voided.join(" "),
+            ))?;
         }
         report.flush()?;
     }

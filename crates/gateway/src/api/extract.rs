@@ -48,6 +48,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
         match parts.uri.path() {
             // An operator needs these two most while the books are behind, and they name no customer.
             "/metrics" | "/v1/status" => drop(api.policy.refresh().await),
+            _ if token_of(parts, api).is_some() => api.policy.current().await?,
             _ if presented_token(parts).is_some() => api.policy.settled().await?,
             _ => {}
         }

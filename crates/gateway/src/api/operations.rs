@@ -45,7 +45,7 @@ pub async fn status(api: &Api) -> Result<Status, ApiError> {
             .sum::<i128>() as u64,
         pending_deposits: backlog.unswept,
         pending_webhooks: backlog.webhooks,
-        seed: books.seed_in_force(),
+        seed: books.shown_seed(),
         outputs_under_old_seeds: backlog.under_old_seeds,
     })
 }

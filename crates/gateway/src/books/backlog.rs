@@ -51,7 +51,7 @@ impl Books {
             .await?,
             head: rows.head,
             webhooks: webhooks::pending(&mut session).await?,
-            under_old_seeds: match self.seed_in_force() {
+            under_old_seeds: match self.shown_seed() {
                 0 => 0,
                 newest => deposits_before(&mut session, newest).await?,
             },

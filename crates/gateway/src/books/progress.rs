@@ -74,7 +74,7 @@ impl Books {
                 "the gateway has not caught up with the ledger; send the same request again",
             ));
         }
-        Ok(())
+        self.seed_of(head).map(drop)
     }
 
     /// What an operator must mend before the next ledger can be posted.

@@ -319,9 +319,9 @@ impl Follower {
     /// The next ledger is tried again and again, so the books go on once the cause is mended.
     async fn stop(&self, last: u64, stop: Stop) -> FollowError {
         let (seeds, mut why) = (self.books.seeds(), stop.to_string());
-        if let Stop::MissingSeed { .. } = stop {
+        if let Stop::MissingSeed { key, .. } = stop {
             let newest = seeds.newest();
-            why += &match seeds.read_more().await {
+            why += &match seeds.read_until(&key).await {
                 Ok(_) if seeds.newest() > newest => return FollowError::Elsewhere,
                 Ok(_) => format!(": {}", seeds.next_file().display()),
                 Err(error) => format!(": {error}"),

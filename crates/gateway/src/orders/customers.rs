@@ -125,7 +125,7 @@ impl Orders {
     async fn profile(&self, id: &Text, known: Known, contact: &Option<Contact>) -> Reply<Profile> {
         let mut profile = known
             .row
-            .map_or_else(|| self.new_profile(id), |row| row.profile);
+            .map_or_else(|| self.new_profile(id), |row| Ok(row.profile))?;
         if let Some(new) = contact.as_ref().filter(|_| *contact != known.contact) {
             profile.details = match *new == Contact::default() {
                 true => None,
@@ -136,16 +136,16 @@ impl Orders {
     }
 
     /// Its address is under the seed that signs for the account.
-    fn new_profile(&self, id: &Text) -> Profile {
+    fn new_profile(&self, id: &Text) -> Reply<Profile> {
+        let seed = self.books.seed_in_force()? as usize;
         let seeds = self.books.seeds().all();
-        let seed = self.books.seed_in_force() as usize;
-        Profile {
+        Ok(Profile {
             id: id.clone(),
             address: seeds[seed].customer(id.as_str()).public(),
             seed: seed as u32,
             accepts_remittances: true,
             details: None,
-        }
+        })
     }
 
     pub async fn change_controls(

@@ -111,8 +111,8 @@ impl PartnerServer {
                 now_ms(),
             )
             .map_err(|why| ErrorCode::Unauthorized.because(why))?;
-        self.policy.settled().await?;
-        if !self.policy.lists_partner(firm) {
+        self.policy.current().await?;
+        if !self.policy.admits_partner(firm) {
             return Err(unlisted());
         }
         allowance.connections.take_in(connection);

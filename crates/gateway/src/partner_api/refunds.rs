@@ -111,6 +111,10 @@ impl Refunds {
             )
         };
         let desk = self.default_desk.as_deref().ok_or_else(unpriced)?;
+        if self.partners.has_struck(desk) {
+            return Err(ErrorCode::TryLater
+                .because("it has no desk to check that refund by until it is restarted"));
+        }
         let wanted = Wanted::ToPay { price, payee_asset };
         match self.partners.quote(desk, wanted).await {
             Ok(quote) => Ok(quote.received.units),

@@ -24,6 +24,7 @@ use crate::http::REPLY_TIME;
 use crate::ivms101::Person;
 use crate::model::{Payee, ScannedRequest, check_id, check_text, to_text};
 use crate::phone_prefix::PhonePrefix;
+use crate::policy::InForce;
 
 /// Encrypted, in base64 and with its envelope, that much still fits in a request.
 const MESSAGE_BYTES: usize = 23 << 10;
@@ -78,6 +79,7 @@ struct Partner {
 pub struct Partners {
     firms: BTreeMap<String, Partner>,
     books: Arc<Books>,
+    policy: InForce,
 }
 
 impl Partners {
@@ -86,6 +88,7 @@ impl Partners {
         urls: &BTreeMap<String, Vec<String>>,
         http: &reqwest::Client,
         books: &Arc<Books>,
+        policy: InForce,
     ) -> Partners {
         let partner = |(firm, urls): (&String, &Vec<String>)| {
             let link = Link::new(firm, urls, identity.clone(), http.clone(), books.clone());
@@ -109,6 +112,7 @@ impl Partners {
         Partners {
             firms: urls.iter().map(partner).collect(),
             books: books.clone(),
+            policy,
         }
     }
 
@@ -238,9 +242,12 @@ impl Partners {
     }
 
     fn partner(&self, firm: &str) -> Reply<&Partner> {
-        self.firms.get(firm).ok_or_else(|| {
-            ErrorCode::UnknownFirm.because(format!("{firm:?} is not among this gateway's partners"))
-        })
+        self.policy.link_to(firm, self.firms.get(firm))
+    }
+
+    /// Whether it was a partner when the gateway started, and is one no longer.
+    pub fn has_struck(&self, firm: &str) -> bool {
+        self.firms.contains_key(firm) && !self.policy.lists_partner(firm)
     }
 }
 

@@ -4,16 +4,14 @@
 //! therefore raises the file's `revision` with each edit that it records, and the log remembers the files that it has had.
 
 use std::collections::BTreeMap;
-use std::fs::{self, OpenOptions};
-use std::io::{self, Write};
 
-use serde::Deserialize;
 use serde_json::json;
 use trellis_books::records::{Grant, Policy, Rules};
 use trellis_books::{Id, Money, Text};
 use trellis_ledger::{Hash, encode};
 
-use crate::config::{Config, Token, modified_ms};
+use super::numbering::Numbering;
+use crate::config::{Config, Fingerprint, Token};
 use crate::error::SetupError;
 use crate::keys::Keys;
 use crate::model::Amounts;
@@ -21,6 +19,7 @@ use crate::money::Assets;
 
 /// They take 8 KiB of an append. The first day's is always among them.
 const MOST_REMEMBERED: usize = 1_024;
+const MOST_BYTES: usize = 60 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
@@ -43,16 +42,13 @@ impl File<'_> {
         let Some(recorded) = recorded else {
             return Standing::Edited;
         };
-        let revision = self.config.revision;
+        let revision = self.revision(Some(recorded));
         let is_known = recorded.files.contains(&self.fingerprint(revision));
-        let is_newer = self.config.modified_ms > recorded.modified_ms;
+        let is_newer = self.config.modified_ms > recorded.modified_ms
+            || self.config.replaces == Some(recorded.digest);
         let only_removes = || {
             let asked = self.policy(revision, Some(recorded), assets);
-            // A folder that is restored without its times must not strike the partners since.
-            let may_strike = revision >= recorded.revision;
-            asked.is_ok_and(|it| {
-                it.is_within(recorded) && (may_strike || it.partners == recorded.partners)
-            })
+            asked.is_ok_and(|it| it.is_within(recorded))
         };
         use std::cmp::Ordering::{Equal, Greater, Less};
         match (revision.cmp(&recorded.revision), is_known) {
@@ -84,8 +80,58 @@ impl File<'_> {
                 ),
             )),
             Standing::Edited if drops_rules => Err(SetupError::RulesRemoved),
+            Standing::Edited => self.check_names(recorded).and(Ok(Standing::Edited)),
             standing => Ok(standing),
         }
+    }
+
+    /// Under a new name, a token could allow its own held payments, and its daily limits would begin again.
+    fn check_names(&self, recorded: Option<&Policy>) -> Result<(), SetupError> {
+        let grants = || recorded.iter().flat_map(|it| &it.tokens);
+        for Token { name, sha256, .. } in &self.config.tokens {
+            let hash = hash_of_token(self.keys, *sha256);
+            let names = Vec::from_iter(
+                grants()
+                    .filter(|it| it.1.hash == hash)
+                    .map(|it| it.0.as_str()),
+            );
+            if let Some(old) = names.first().filter(|_| !names.contains(&name.as_str())) {
+                let why = format!(
+                    "the token {name} has the secret of {old}; a token cannot be renamed, so make a new one"
+                );
+                return Err(SetupError::file(&self.config.path, why));
+            }
+        }
+        Ok(())
+    }
+
+    /// The file's own, or the log's if that has an edit which the file names.
+    fn revision(&self, recorded: Option<&Policy>) -> u64 {
+        let is_own = |it: &&Policy| {
+            (self.config.recording).contains(&fingerprint(self.keys, it.digest, it.revision))
+        };
+        let own = recorded.filter(is_own).map_or(0, |it| it.revision);
+        own.max(self.config.revision)
+    }
+
+    /// What to record in the place of `recorded`. It has the next revision if the file can be given that.
+    pub fn propose(
+        &self,
+        recorded: Option<&Policy>,
+        assets: &Assets,
+        numbering: &mut Numbering,
+    ) -> Result<Policy, SetupError> {
+        let (own, last) = (self.config.revision, recorded.map_or(0, |it| it.revision));
+        let numbered = self.policy(last + 1, recorded, assets)?;
+        match own <= last && numbering.note_edit(self.fingerprint(last + 1)) {
+            true => Ok(numbered),
+            false => self.policy(own.max(last), recorded, assets),
+        }
+    }
+
+    pub fn too_large(&self) -> SetupError {
+        let why = "its tokens, rules and partners take over 60 KiB; delete some tokens";
+        SetupError::file(&self.config.path, why)
     }
 
     /// New or restored books may yet have to learn of it.
@@ -125,7 +171,7 @@ impl File<'_> {
         let mut files = recorded.map(|it| it.files.clone()).unwrap_or_default();
         files.extend([self.config.revision, revision].map(|it| self.fingerprint(it)));
         files.drain(2..2 + files.len().saturating_sub(MOST_REMEMBERED));
-        Ok(Policy {
+        let policy = Policy {
             tokens: Result::from_iter(self.config.tokens.iter().map(grant))?,
             rules: rules.transpose()?,
             partners: Result::from_iter(self.config.partners().map(name))?,
@@ -133,38 +179,13 @@ impl File<'_> {
             digest: self.digest(),
             modified_ms: self.config.modified_ms,
             files,
-        })
-    }
-
-    /// In place, so that the file keeps its owner and its mode. The text never gets shorter.
-    pub fn write_revision(&self, revision: u64) -> io::Result<()> {
-        #[derive(Deserialize)]
-        struct Numbered {
-            revision: Option<toml::Spanned<u64>>,
-        }
-        let path = &self.config.path;
-        let mut text = fs::read_to_string(path)?;
-        if fs::metadata(path)?.permissions().readonly() {
-            return Err(io::ErrorKind::PermissionDenied.into());
-        } else if modified_ms(path)? != self.config.modified_ms {
-            return Err(io::Error::other("it has changed since it was read"));
-        }
-        let start = text.len() - text.trim_start_matches('\u{feff}').len();
-        let found: Numbered = toml::from_str(&text[start..]).map_err(io::Error::other)?;
-        match found.revision.map(|it| it.span()) {
-            Some(at) => {
-                let number = format!("{revision:<0$}", at.len());
-                text.replace_range(start + at.start..start + at.end, &number);
-            }
-            None => text.insert_str(start, &format!("revision = {revision}\n")),
-        }
-        let mut file = OpenOptions::new().write(true).open(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()
+        };
+        let fits = encode(&policy).len() <= MOST_BYTES;
+        fits.then_some(policy).ok_or_else(|| self.too_large())
     }
 
     /// Twins may differ in the rest, in the order of their tokens, and in their URL for the screening service.
-    fn digest(&self) -> Id {
+    pub fn digest(&self) -> Id {
         let config = self.config;
         let tokens = BTreeMap::from_iter(config.tokens.iter().map(|it| (&it.name, it)));
         let rules = config.compliance.as_ref().map(|it| {
@@ -175,10 +196,16 @@ impl File<'_> {
         Id::of(self.keys.tag("policy", terms.to_string().as_bytes()))
     }
 
-    fn fingerprint(&self, revision: u64) -> [u8; 8] {
-        let tag = self.keys.tag("file", &encode(&(self.digest(), revision)));
-        tag.0.as_chunks().0[0]
+    fn fingerprint(&self, revision: u64) -> Fingerprint {
+        fingerprint(self.keys, self.digest(), revision)
     }
+}
+
+fn fingerprint(keys: &Keys, digest: Id, revision: u64) -> Fingerprint {
+    keys.tag("file", &encode(&(digest, revision)))
+        .0
+        .as_chunks()
+        .0[0]
 }
 
 pub fn hash_of_token(keys: &Keys, sha256: Hash) -> Hash {

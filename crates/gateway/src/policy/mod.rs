@@ -2,6 +2,8 @@
 //! one back. A start or a reload records what has been edited in `gateway.toml`.
 
 mod file;
+mod numbering;
+mod recording;
 #[cfg(test)]
 mod tests;
 
@@ -10,21 +12,21 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
-use trellis_books::records::{Carried, Policy, Rules, Setting};
-use trellis_books::{Authority, Change, Credential, Decision, Request, Text};
+use tokio::time::timeout;
+use trellis_books::records::{Carried, Policy, Rules, Setting, SettingName};
+use trellis_books::{Credential, Text};
 
-use self::file::{File, Standing, hash_of_token};
-use crate::books::Books;
+use self::file::{File, hash_of_token};
+use self::numbering::Numbering;
+use crate::books::{Books, tables};
 use crate::config::{Config, Token};
 use crate::database::Needed;
 use crate::error::{ApiError, ErrorCode, SetupError};
-use crate::intake::{Intake, grounds};
+use crate::keys::Keys;
+use crate::money::Assets;
 
 /// How long a request waits for a start to record its file.
 const START_TIME: Duration = Duration::from_secs(3);
-const RECORDING_TIME: Duration = Duration::from_secs(30);
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
 pub struct InForce(Arc<Shared>);
@@ -38,7 +40,28 @@ struct Shared {
     has_file: watch::Sender<bool>,
 }
 
-/// For a base. Credits may come before a gateway has recorded its file, and they must be screened too.
+struct Recorded {
+    /// The ledger that recorded it.
+    changed: u64,
+    policy: Option<Policy>,
+}
+
+/// For an upgrade's base, so that no older file is the first that the log has. A trial leaves the file as it is.
+pub fn upgraded_policy(
+    config: &Config,
+    keys: &Keys,
+    assets: &Assets,
+    is_trial: bool,
+) -> Result<Carried, SetupError> {
+    let file = File { config, keys };
+    let policy = match is_trial {
+        true => file.policy(config.revision, None, assets)?,
+        false => file.propose(None, assets, &mut Numbering::of(config))?,
+    };
+    Ok(Carried::Setting(Setting::Policy(policy.into())))
+}
+
+/// For an empty base. Credits may come before a gateway has recorded its file, and they must be screened too.
 pub fn first_policy(config: &Config) -> Carried {
     let rules = Rules {
         screens: config.screens(),
@@ -49,6 +72,19 @@ pub fn first_policy(config: &Config) -> Carried {
         ..Policy::default()
     };
     Carried::Setting(Setting::Policy(policy.into()))
+}
+
+impl Books {
+    /// The audit log is kept if the rules in force ask for it, even under a file from before them.
+    pub(crate) async fn learn_of_rules(&self) {
+        if let Ok(mut session) = self.database.even_if_behind().read().await
+            && let Ok(Some(Setting::Policy(policy))) =
+                tables::setting(&mut session, SettingName::Policy).await
+            && policy.rules.is_some()
+        {
+            self.note_compliance();
+        }
+    }
 }
 
 impl InForce {
@@ -76,9 +112,20 @@ impl InForce {
         }
     }
 
+    /// The same, as of the last ledger that any twin has answered from. A request is let in only after this.
+    pub async fn current(&self) -> Result<(), ApiError> {
+        self.settled().await?;
+        let changed = self.0.books.look(|rows| rows.head.policy_changed).await?;
+        self.read_if_before(changed).await
+    }
+
     /// It reads the database only after a change.
     pub async fn refresh(&self) -> Result<(), ApiError> {
         let changed = self.0.books.postings().borrow().policy_changed;
+        self.read_if_before(changed).await
+    }
+
+    async fn read_if_before(&self, changed: u64) -> Result<(), ApiError> {
         if self.0.known.read().as_ref().map_or(0, |(at, _)| *at) < changed
             && self.check_recorded().is_ok()
         {
@@ -149,12 +196,38 @@ impl InForce {
             .any(|it| it.as_str() == firm)
     }
 
+    /// This process's `link` to a firm, if that is a partner. Links are made at a start, so lacking one is no final answer.
+    pub fn link_to<T>(&self, firm: &str, link: Option<T>) -> Result<T, ApiError> {
+        let is_listed = self.lists_partner(firm) || !*self.0.has_file.borrow();
+        match link {
+            _ if !is_listed => Err(ErrorCode::UnknownFirm.because(format!("{firm:?} is not among this gateway's partners"))),
+            Some(link) => Ok(link),
+            None => Err(ErrorCode::PartnerUnavailable.because(format!(
+                "this gateway was started without the partner {firm:?}; restart it with a file that has its URLs"
+            ))),
+        }
+    }
+
+    /// Like a token, a partner is let in only where the gateway's own file has it too.
+    pub fn admits_partner(&self, firm: &str) -> bool {
+        self.lists_partner(firm) && self.0.config.read().partners().any(|it| it == firm)
+    }
+
     pub fn config(&self) -> Arc<Config> {
         self.0.config.read().clone()
     }
 
-    /// Whether a running gateway can take `config`, as far as that can be told without the database.
-    pub fn check_file(&self, config: &Config) -> Result<(), SetupError> {
+    /// Takes the file, unless it can be told without the database that it is bad. The tokens and partners that it lacks are
+    /// refused from now on, whatever becomes of it. The rest counts after `record_file`.
+    pub fn replace_file(&self, mut config: Config) -> Result<(), SetupError> {
+        let before = self.config();
+        config.replaces = Some(self.file(&before).digest());
+        self.check_file(&config)?;
+        *self.0.config.write() = config.into();
+        Ok(())
+    }
+
+    fn check_file(&self, config: &Config) -> Result<(), SetupError> {
         if config.screening_url() != self.config().screening_url() {
             return Err(SetupError::file(
                 &config.path,
@@ -171,100 +244,10 @@ impl InForce {
         file.policy(config.revision, recorded, assets).map(drop)
     }
 
-    /// The tokens that it lacks are refused at once. The rest counts after `record_file`.
-    pub fn replace_file(&self, config: Arc<Config>) {
-        *self.0.config.write() = config;
-    }
-
-    /// Records the file's edits, once the books have caught up. It fails only if an operator must mend the file.
-    pub async fn record_file(&self, intake: &Intake) -> Result<(), SetupError> {
-        let mut numbered = None;
-        while !self.try_to_record(intake, &mut numbered).await? {}
-        self.0.has_file.send_replace(true);
-        Ok(())
-    }
-
-    /// Returns whether nothing was left to do.
-    async fn try_to_record(
-        &self,
-        intake: &Intake,
-        numbered: &mut Option<u64>,
-    ) -> Result<bool, SetupError> {
-        let (config, assets) = (self.config(), self.0.books.assets());
-        let file = self.file(&config);
-        let Ok((since, recorded)) = self.read().await else {
-            sleep(PAUSE_AFTER_FAILURE).await;
-            return Ok(false);
-        };
-        let last = recorded.as_ref().map_or(0, |it| it.revision);
-        match file.checked_standing(recorded.as_ref(), assets)? {
-            Standing::Edited => {}
-            Standing::InForce => {
-                if config.revision < last && numbered.is_none() {
-                    self.number_file(last);
-                }
-                return Ok(true);
-            }
-            Standing::Older | Standing::Unclear => {
-                tracing::warn!(
-                    "gateway.toml is an older file, so it adds no token or partner and changes no rule, and the tokens that it lacks are refused only here; \
-                     if it is meant to replace the newest, set `revision = {}`",
-                    last + 1
-                );
-                return Ok(true);
-            }
-        }
-        if let Some(code) = file.unknown_asset(assets) {
-            tracing::warn!(
-                code,
-                "[compliance] names an asset that the books lack, and nothing is done until they have it"
-            );
-            sleep(5 * PAUSE_AFTER_FAILURE).await;
-            return Ok(false);
-        }
-        // The file comes first. If the gateway dies in between, the next start finds it newer than the log.
-        if numbered.is_none() && config.revision <= last && self.number_file(last + 1) {
-            *numbered = Some(last + 1);
-        }
-        let revision = numbered.unwrap_or(config.revision).max(last);
-        let policy = file.policy(revision, recorded.as_ref(), assets)?;
-        let change = Change::Setting(Setting::Policy(policy.into()));
-        let own = grounds(Authority::Gateway);
-        let asked = intake.ask(
-            Request::Change { change, since },
-            &own,
-            Instant::now() + RECORDING_TIME,
-        );
-        match asked.await.map(|it| it.decision) {
-            Ok(Decision::Malformed) => {
-                let why = "its tokens, rules and partners take over 60 KiB; delete some tokens";
-                return Err(SetupError::file(&config.path, why));
-            }
-            Ok(_) => {}
-            Err(_) => sleep(PAUSE_AFTER_FAILURE).await,
-        }
-        Ok(false)
-    }
-
-    fn number_file(&self, revision: u64) -> bool {
-        let written = self.file(&self.config()).write_revision(revision);
-        if let Err(error) = &written {
-            tracing::info!(%error, "cannot raise `revision` in gateway.toml, so an older file is told by its time");
-        }
-        written.is_ok()
-    }
-
-    /// With the books' last ledger.
-    async fn read(&self) -> Result<(u64, Option<Policy>), ApiError> {
-        let found = self.0.books.look(|rows| {
-            let head = &rows.head;
-            (
-                head.last.sequence,
-                head.policy_changed,
-                rows.tables.policy().cloned(),
-            )
-        });
-        let (ledger, changed, policy) = found.await?;
+    async fn read(&self) -> Result<Recorded, ApiError> {
+        let found =
+            (self.0.books).look(|rows| (rows.head.policy_changed, rows.tables.policy().cloned()));
+        let (changed, policy) = found.await?;
         if policy.as_ref().is_some_and(|it| it.rules.is_some()) {
             self.0.books.note_compliance();
         }
@@ -272,7 +255,7 @@ impl InForce {
         if known.as_ref().is_none_or(|(at, _)| *at < changed) {
             *known = policy.clone().map(|it| (changed, it));
         }
-        Ok((ledger, policy))
+        Ok(Recorded { changed, policy })
     }
 
     fn file<'a>(&'a self, config: &'a Config) -> File<'a> {

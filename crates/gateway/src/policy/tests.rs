@@ -2,6 +2,7 @@ use trellis_books::records::Policy;
 use trellis_ledger::Hash;
 
 use super::file::{File, Standing};
+use super::numbering::Numbering;
 use crate::config::{Config, Scope, Token};
 use crate::keys::Keys;
 use crate::money::Assets;
@@ -82,7 +83,7 @@ fn a_file_that_cannot_be_numbered_revokes_a_token_but_never_brings_one_back() {
 
 #[test]
 fn numbering_a_file_keeps_the_rest_of_its_text() {
-    let (folder, keys) = (tempfile::tempdir().unwrap(), &Keys::from_seed(&[1; 32]));
+    let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("gateway.toml");
     let rest = toml::to_string(&file(0, 0, &["a"]))
         .unwrap()
@@ -96,7 +97,10 @@ fn numbering_a_file_keeps_the_rest_of_its_text() {
     ] {
         std::fs::write(&path, format!("{before}{rest}")).unwrap();
         let config = &Config::load(&path).unwrap();
-        File { config, keys }.write_revision(10).unwrap();
+        let mut numbering = Numbering::of(config);
+        assert!(numbering.note_edit([7; 8]));
+        assert_eq!(Config::load(&path).unwrap().recording, [[7; 8]]);
+        assert!(numbering.write_revision(10));
         assert_eq!(
             std::fs::read_to_string(&path).unwrap(),
             format!("{after}{rest}")

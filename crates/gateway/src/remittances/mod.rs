@@ -103,12 +103,7 @@ impl Remittances {
 
     /// For dealing with `firm`.
     fn counterparts(&self, firm: &str) -> Reply<&Counterparts> {
-        let unknown = || {
-            ErrorCode::UnknownFirm.because(format!("{firm:?} is not among this gateway's partners"))
-        };
-        (self.counterparts.as_ref())
-            .filter(|_| self.policy.lists_partner(firm))
-            .ok_or_else(unknown)
+        self.policy.link_to(firm, self.counterparts.as_ref())
     }
 
     fn desk<'a>(&'a self, named: Option<&'a str>) -> Reply<&'a str> {

@@ -83,10 +83,7 @@ impl Sweeper {
 
     /// `None` if this process lacks the address's seed.
     fn sign(&self, holder: &Address, outputs: &[(u64, Money)]) -> Option<Payment> {
-        let key = self
-            .books
-            .seeds()
-            .key(holder.seed, holder.customer.as_str())?;
+        let key = self.books.seeds().key_of(holder)?;
         let (now_ms, lifetime_ms) = (
             self.books.postings().borrow().close_time_ms,
             self.books.lifetime_ms(),

@@ -18,7 +18,6 @@ use super::tail::Tail;
 use crate::books::{Contact, DetailsRow};
 use crate::database::{Result, Session};
 use crate::model::{Amounts, EntryKind, Particulars, PaymentKind};
-use crate::policy::first_policy;
 
 const CUSTOMERS: &str = "SELECT * FROM old_customers LEFT JOIN old_controls ON customer = id";
 const RECEIVED: &str = "SELECT paid.*, particulars,
@@ -44,10 +43,9 @@ pub struct Export<'a> {
 
 impl<'a> Export<'a> {
     pub async fn read(session: &mut Session, tail: &'a Tail<'a>) -> Result<Export<'a>> {
-        let items = vec![first_policy(tail.upgrade.network.config)];
         let mut export = Export {
             tail,
-            items,
+            items: Vec::new(),
             details: Vec::new(),
             losses: Losses::read(session).await?,
         };

@@ -39,6 +39,7 @@ use crate::clock::now_ms;
 use crate::config::Config;
 use crate::database::{Database, Session};
 use crate::error::SetupError;
+use crate::policy::upgraded_policy;
 use crate::seeds::Seeds;
 
 /// A command must not begin the upgrade under an old gateway that still runs.
@@ -104,7 +105,8 @@ impl Upgrade<'_> {
         let mut tail = Tail::load(&mut session, self).await?;
         if found.is_none() {
             tail.catch_up().await?;
-            // A row that cannot be carried must stop the upgrade while the old program still runs.
+            // What cannot be carried must stop the upgrade while the old program still runs.
+            self.policy(&tail, true)?;
             self.build_base(&mut session, &mut tail, if_in_doubt)
                 .await?;
         }
@@ -142,10 +144,20 @@ impl Upgrade<'_> {
         sweeping::sweep_all(tail, if_in_doubt).await?;
         tracing::info!(ledger = tail.ledger, "the customers' outputs are swept");
         let mut session = schema::lock(self.database).await?;
-        let items = self.build_base(&mut session, tail, if_in_doubt).await?;
+        let mut items = self.build_base(&mut session, tail, if_in_doubt).await?;
         session.commit().await?;
+        items.insert(0, self.policy(tail, false)?);
         writer.offer(tail.ledger, items);
         Ok(())
+    }
+
+    fn policy(&self, tail: &Tail, is_trial: bool) -> Result<Carried, SetupError> {
+        upgraded_policy(
+            self.network.config,
+            &self.seeds.first(),
+            &tail.assets,
+            is_trial,
+        )
     }
 
     /// The books as the tail's ledger left them, unless they are in doubt.
