@@ -5,7 +5,7 @@ use trellis_ledger::AssetId;
 use super::draft::{Decided, Draft, decline_if, stop_if, wait_unless};
 use super::request::Decision;
 use super::reserved::{Budget, Subject};
-use super::{refunds, shares, treasury};
+use super::{refunds, shares};
 use crate::records::{Claim, Credit, Deal, Leg, Order, Reason, Review, Route, SettingName, Source};
 use crate::rows::IntentState;
 use crate::values::{Money, Text};
@@ -46,7 +46,6 @@ pub fn pass(draft: &mut Draft, deal: Deal, clearance: Clearance) -> Result<Passe
     let returned = refunds::returned_review(draft, &deal)?;
     (deal.order.iter()).try_for_each(|it| refunds::check_within_firm(draft, it))?;
     let on_hold = check_intent(draft, &deal)?;
-    treasury::check_payer(draft, &deal)?;
     checks.extend(
         deal.spends()
             .map(|leg| shares::blame(&deal, leg, check_customers_limit(draft, leg, deal.day()))),
@@ -173,6 +172,12 @@ fn check_intent(draft: &mut Draft, deal: &Deal) -> Result<u64, Decision> {
         Reason::NoLongerOpen,
     )?;
     decline_if(!row.is_met_by(deal), Reason::WrongAmount)?;
+    // Only its issuer pays the payment request of a funding.
+    let funding = draft.books.tables.treasury_orders.get(&id);
+    decline_if(
+        funding.is_some_and(|it| deal.partner() != Some(&it.partner)),
+        Reason::Declined,
+    )?;
     Ok(if deal.is_capture() {
         row.intent.money.amount
     } else {

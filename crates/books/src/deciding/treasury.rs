@@ -4,7 +4,7 @@ use super::draft::{Decided, Draft, Item, decline_if, stop_if, wait_unless};
 use super::gate;
 use super::request::Decision;
 use super::reserved::Subject;
-use crate::records::{Claim, Deal, Reason, Record, TreasuryKind, TreasuryOrder, TreasuryState};
+use crate::records::{Claim, Reason, Record, TreasuryKind, TreasuryOrder, TreasuryState};
 use crate::rows::{Incoming, IntentState};
 use crate::values::Text;
 
@@ -55,14 +55,5 @@ fn check_redeemed(draft: &mut Draft, order: &TreasuryOrder) -> Decided {
     stop_if(
         tables.left_of(claim) != order.money.amount,
         Decision::Overtaken,
-    )
-}
-
-/// Only its issuer pays the payment request of a funding.
-pub fn check_payer(draft: &mut Draft, deal: &Deal) -> Decided {
-    let funding = (deal.intent()).and_then(|id| draft.books.tables.treasury_orders.get(&id));
-    decline_if(
-        funding.is_some_and(|it| deal.partner() != Some(&it.partner)),
-        Reason::Declined,
     )
 }

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
+use trellis_books::records::Deal;
 use trellis_books::{Decision, Grounds, Request};
 
 use self::open_deals::OpenDeals;
@@ -47,6 +48,10 @@ impl Orders {
             webhooks,
             open_deals: OpenDeals::default(),
         }
+    }
+
+    pub async fn see_out(&self, is_affected: impl Fn(&Deal) -> bool) -> Reply<()> {
+        self.open_deals.see_out(&self.books, is_affected).await
     }
 
     /// For a request that has no idempotency key.

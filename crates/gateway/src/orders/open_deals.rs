@@ -12,9 +12,10 @@ use trellis_books::AUTHORIZATION_MS;
 use trellis_books::records::{Deal, Share};
 use trellis_ledger::Hash;
 
-use super::{Orders, PATIENCE};
+use crate::books::Books;
 use crate::error::{ErrorCode, Reply};
 
+const PATIENCE: Duration = Duration::from_millis(2 * AUTHORIZATION_MS);
 /// A transfer lapses only in a ledger, so a network that rests for this long is woken.
 const WAKING_PAUSE: Duration = Duration::from_millis(500);
 
@@ -31,12 +32,12 @@ struct Listed {
     is_whole: bool,
 }
 
-impl Orders {
+impl OpenDeals {
     /// Returns once each deal has ended that is open now and `is_affected`.
-    pub async fn see_out(&self, is_affected: impl Fn(&Deal) -> bool) -> Reply<()> {
+    pub async fn see_out(&self, books: &Books, is_affected: impl Fn(&Deal) -> bool) -> Reply<()> {
         let all_ended = async {
-            let mut postings = self.books.in_memory();
-            let first = self.list_open_deals().await?;
+            let mut postings = books.in_memory();
+            let first = self.list(books).await?;
             let affected = first.deals.iter().filter(|(_, deal)| is_affected(deal));
             let awaited = Arc::<[Hash]>::from_iter(affected.map(|(id, _)| *id));
             let until_ms = if first.is_whole {
@@ -46,7 +47,7 @@ impl Orders {
             };
             while !first.is_whole || !awaited.is_empty() {
                 let awaited = awaited.clone();
-                let is_over = self.books.look(move |rows| {
+                let is_over = books.look(move |rows| {
                     let transfers = &mut rows.tables.transfers;
                     rows.head.close_time_ms > until_ms
                         && (awaited.iter())
@@ -55,7 +56,7 @@ impl Orders {
                 if is_over.await? {
                     break;
                 } else if timeout(WAKING_PAUSE, postings.changed()).await.is_err() {
-                    self.books.await_the_present().await?;
+                    books.await_the_present().await?;
                 }
             }
             Ok(())
@@ -66,8 +67,8 @@ impl Orders {
         timeout(PATIENCE, all_ended).await.map_err(late)?
     }
 
-    async fn list_open_deals(&self) -> Reply<Arc<Listed>> {
-        let head = self.books.working.head();
+    async fn list(&self, books: &Books) -> Reply<Arc<Listed>> {
+        let head = books.working.head();
         if head.open.is_empty() {
             return Ok(Listed {
                 is_whole: true,
@@ -75,9 +76,9 @@ impl Orders {
             }
             .into());
         }
-        let mut last = self.open_deals.0.lock().await;
+        let mut last = self.0.lock().await;
         if last.ledger < head.last.sequence {
-            let listed = self.books.look(|rows| {
+            let listed = books.look(|rows| {
                 let open = rows.tables.transfers.find_in_memory(|it| it.open.is_some());
                 let deals = Vec::from_iter(
                     open.filter_map(|it| Some((it.id, it.open.as_ref()?.deal.clone()))),
