@@ -137,6 +137,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [the-gateways-engine](the-gateways-engine.md) | Twins both write, and take turns through their database. No read is answered from books that are behind |
 | [decisions-on-accounts](decisions-on-accounts.md) | Every rule of the API is checked behind the writer |
 | [remittances-in-one-ledger](remittances-in-one-ledger.md) | The sender initiates a transfer and offers it at the same moment |
+| [binding-a-transfer](binding-a-transfer.md) | A remittance's transfer always carries a hash of its sender and its payee, so partners must upgrade together |
 | [reading-the-books](reading-the-books.md) | Reports and webhooks come from the posted tables alone |
 | [migrating-to-accounts](migrating-to-accounts.md) | Sweep the old outputs, and then write the old books to the log as its base |
 | [reading-the-switch](reading-the-switch.md) | No decision: what an independent reading found, and what it left unread |
