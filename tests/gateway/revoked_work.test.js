@@ -52,3 +52,22 @@ for (const name of ["deleted", "narrowed"]) {
     assert.deepEqual([code, unpaid, await firm.balances(name)], ["declined", true, {}]);
   });
 }
+
+test("the waiting payment of a token that was replaced is held for a person", async () => {
+  const { reviews } = await firm.call("GET", "/v1/reviews?state=held");
+  assert.deepEqual([reviews.map(({ idempotency_key }) => idempotency_key), await firm.balances("replaced")], [["replaced"], {}]);
+});
+
+for (const name of NAMES) {
+  test(`the payout of a token that was ${name} pauses`, async () => {
+    await firm.call("POST", `${payouts[name]}/approve`, {});
+    const hasStopped = async () => ((it) => ["paused", "completed"].includes(it.status) && it)(await firm.call("GET", payouts[name]));
+    const { status, rows } = await eventually("it has stopped", hasStopped);
+    assert.deepEqual([status, rows.paid], ["paused", 0]);
+  });
+}
+
+test("the payout of a token that was replaced can be resumed", async () => {
+  await firm.call("POST", `${payouts.replaced}/resume`, {});
+  await eventually("it is paid", async () => (await firm.balances("replaced")).USD === "2.00");
+});

@@ -21,14 +21,20 @@ before(async () => {
 });
 after(() => site?.close());
 
+/** Resolves once the ledger has accepted another append, to the `reply` that is still to come. */
+async function untilAppended(send) {
+  const appends = async () => (await firm.account()).basis.count;
+  const [before, reply] = [await appends(), send()];
+  await eventually("the gateway has acted on it", async () => (await appends()) > before);
+  return { reply };
+}
+
 /** Ann's payment is sent once `happen` is confirmed. The gateway hears of that only after an append of its own has been accepted. */
 async function payJustAfter(happen, asset) {
-  const appends = async () => (await firm.account()).basis.count;
-  const [before, release] = [await appends(), link.hold()];
+  const release = link.hold();
   await happen(firm.customers.get("ann"));
-  const paying = pay(asset);
-  await eventually("the gateway has acted on it", async () => (await appends()) > before).finally(release);
-  return outcome(await paying);
+  const { reply } = await untilAppended(() => pay(asset)).finally(release);
+  return outcome(await reply);
 }
 
 test("a payment that is sent after a confirmed freeze is refused, and one after a confirmed thaw is made", async () => {
@@ -38,4 +44,15 @@ test("a payment that is sent after a confirmed freeze is refused, and one after 
 
 test("a payment that is sent after a confirmed deposit can spend it", async () => {
   assert.equal(await payJustAfter((ann) => firm.deposit(ann, "1", "USD"), "USD"), "confirmed");
+});
+
+test("the reply to a threshold has a payment that was posted while it was being set", async () => {
+  await firm.addCustomer("cy", {}, { USD: "10" });
+  const paying = (amount) => firm.settle("/v1/payments", { from: "cy", to: "bob", amount, asset: "USD" });
+  await paying("1");
+  const release = link.hold();
+  const { reply: payment } = await untilAppended(() => paying("8"));
+  const { reply: threshold } = await untilAppended(() => firm.call("PUT", "/v1/treasury/thresholds/cy/USD", { below: "5" })).finally(release);
+  assert.equal(outcome(await payment), "confirmed");
+  if (!(await threshold).low) await firm.receiver.expect("balance.low", ({ customer }) => customer === "cy");
 });

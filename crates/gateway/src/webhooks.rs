@@ -76,7 +76,7 @@ impl Webhooks {
         let body = serde_json::to_string(&event).expect("an event has only strings for keys");
         let reply = self.post(self.screening_url.as_ref()?, &id, body).await;
         let answer = reply.and_then(|(status, body)| match status {
-            StatusCode::OK => serde_json::from_slice(config::without_byte_order_mark(&body))
+            StatusCode::OK => Screening::read(config::without_byte_order_mark(&body))
                 .map_err(|error| Failure::new(format!("its reply is no verdict: {error}"))),
             _ => Err(Failure::new(format!("it answered {status}, and not 200"))),
         });

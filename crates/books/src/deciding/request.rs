@@ -171,6 +171,15 @@ impl Request {
         self.key().map(|it| it.id)
     }
 
+    /// Whether it would put a step in its append, which anyone can read. `None` if it makes no payment and no step.
+    pub fn is_public(&self) -> Option<bool> {
+        match self {
+            Request::Order(it) => Some(it.terms.is_some()),
+            Request::Authorize { .. } | Request::Cancel(_) => Some(true),
+            _ => None,
+        }
+    }
+
     pub(super) fn key(&self) -> Option<&Key> {
         match self {
             Request::Order(it) | Request::Clear(it) => Some(&it.order.key),

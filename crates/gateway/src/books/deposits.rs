@@ -5,14 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tokio::sync::watch;
-use trellis_books::Uncredited;
 use trellis_books::records::Deposit;
 use trellis_books::rows::{Address, Balance, Deposits};
-use trellis_ledger::PublicKey;
+use trellis_books::{Text, Uncredited};
+use trellis_ledger::{AssetId, PublicKey};
 
 use super::Books;
 use super::tables::{Stored, decode, find};
-use crate::database::Result;
+use crate::database::{Cell, Result};
 
 const ROWS_IN_A_PAGE: u64 = 64;
 
@@ -31,6 +31,23 @@ impl Books {
 
     pub(crate) fn note_uncredited(&self, change: impl FnOnce(&mut Uncredited)) {
         (self.progress.uncredited).send_modify(|it| change(Arc::make_mut(it)));
+    }
+
+    /// What the customer has been credited for outputs that no posted ledger made, such as those of the genesis. Only such a
+    /// deposit has no payer.
+    pub(crate) async fn swept_unseen(&self, customer: &Text, asset: AssetId) -> Result<i128> {
+        #[derive(sqlx::FromRow)]
+        struct Swept {
+            #[sqlx(try_from = "Cell")]
+            amount: i128,
+        }
+        let mut session = self.database.even_if_behind().read().await?;
+        let sql = format!(
+            "SELECT {} AS amount FROM posted_entries WHERE customer = $1 AND asset = $2",
+            session.sum("kind = 'deposit' AND counterparty IS NULL")
+        );
+        let params = vec![customer.as_str().into(), u64::from(asset).into()];
+        Ok(session.one::<Swept>(&sql, params).await?.amount)
     }
 
     /// The first page of those whose outputs have these numbers, unless there are none.

@@ -27,6 +27,7 @@ mod looking;
 mod memory;
 mod network;
 mod news;
+mod open_work;
 mod opening;
 mod owed_blocks;
 mod paging;

@@ -10,7 +10,7 @@ use super::loading::read_head;
 use super::network::read_proven;
 use super::tables::decode;
 use super::{Books, Trust};
-use crate::clock::now_ms;
+use crate::clock::{millis, now_ms};
 use crate::database::{DatabaseError, Needed, Result};
 use crate::error::{ApiError, ErrorCode};
 
@@ -44,8 +44,13 @@ impl Books {
 
     /// Whether its ledger closed lately, by this machine's clock.
     pub fn is_recent(&self, head: &Head) -> bool {
+        head.stage == Stage::Live && !self.is_overdue(head.close_time_ms)
+    }
+
+    /// Whether the ledger after one that closed at that time should have come long ago.
+    pub(crate) fn is_overdue(&self, close_time_ms: u64) -> bool {
         let allowed_ms = self.rulebook().charter.ledger_ms.saturating_add(MAX_LAG_MS);
-        head.stage == Stage::Live && now_ms().saturating_sub(head.close_time_ms) <= allowed_ms
+        now_ms().saturating_sub(close_time_ms) > allowed_ms
     }
 
     /// Whether a payment that came now could be made.
@@ -58,6 +63,10 @@ impl Books {
             .await?;
         let head: Head = decode(&body)?;
         self.check_recent(&head)?;
+        // A twin keeps the books recent, but this process must send its appends itself.
+        if millis(self.database.freshness().silence()) > MAX_LAG_MS {
+            return Err(ErrorCode::TryLater.because("none of this gateway's `nodes` answers"));
+        }
         match needed {
             Needed::Nothing => Ok(()),
             Needed::Ledger(ledger) if ledger <= head.last.sequence => Ok(()),

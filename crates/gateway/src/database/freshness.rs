@@ -10,6 +10,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -29,6 +30,10 @@ pub struct Freshness {
     ledger: watch::Sender<u64>,
     close_time_ms: AtomicU64,
     promised: AtomicU64,
+    /// The close time of a ledger that a node has, and that overdue books lacked.
+    missed_ms: AtomicU64,
+    /// When a node last answered this process, or else when that started.
+    contact: Mutex<Option<Instant>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,7 +48,24 @@ impl Freshness {
     /// From the first call on, reads are guarded. It must then be called well within every [`Pulse::GAP`].
     pub fn beat(&self) {
         self.started.get_or_init(|| Moment::at(now_ms()));
+        self.contact.lock().get_or_insert_with(Instant::now);
         self.pulse.beat(now_ms());
+    }
+
+    pub fn note_contact(&self) {
+        *self.contact.lock() = Some(Instant::now());
+    }
+
+    /// For how long no node has answered this process.
+    pub fn silence(&self) -> Duration {
+        self.contact
+            .lock()
+            .map_or(Duration::ZERO, |it| it.elapsed())
+    }
+
+    /// Nobody is answered until the books have a ledger that closed at that time, or later.
+    pub fn note_missed(&self, close_time_ms: u64) {
+        self.missed_ms.store(close_time_ms, Ordering::SeqCst);
     }
 
     pub fn note_ledger(&self, ledger: u64) {
@@ -87,7 +109,8 @@ impl Freshness {
         let Some(started) = self.started.get() else {
             return Needed::Nothing;
         };
-        if self.close_time_ms.load(Ordering::SeqCst) < started.ms().max(self.pulse.woke_ms()) {
+        let awake_ms = started.ms().max(self.pulse.woke_ms());
+        if self.close_time_ms() < awake_ms.max(self.missed_ms.load(Ordering::SeqCst)) {
             return Needed::Unknown;
         }
         Needed::Ledger(*self.ledger.borrow())

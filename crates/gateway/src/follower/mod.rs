@@ -9,6 +9,7 @@
 //! follows and posts, and whichever is first saves.
 
 mod chain;
+mod contact;
 mod download;
 mod error;
 mod ledgers;
@@ -93,6 +94,7 @@ impl Follower {
             tasks.spawn(async move {
                 tokio::select! {
                     never = follower.read(place, &node) => never,
+                    never = contact::keep(&follower.books, &node) => never,
                     never = follower.watch_for_other_chain(&node) => never,
                 }
             });

@@ -143,8 +143,6 @@ impl Intake {
         deadline: Instant,
         transfers: Option<mpsc::UnboundedSender<Transfer>>,
     ) -> Result<Outcome, ApiError> {
-        let try_later =
-            |why| ErrorCode::TryLater.because(format!("{why}; send the same request again"));
         if let Some(block) = request.block() {
             self.books.owe_block(&block).await?;
         }
@@ -177,7 +175,16 @@ impl Intake {
         };
         match timeout_at(deadline, outcome).await {
             Ok(Ok(outcome)) => outcome,
-            _ => Err(try_later("no ledger has decided it yet")),
+            _ => Err(undecided()),
         }
     }
+}
+
+/// The answer to a request that no ledger has decided in time.
+pub fn undecided() -> ApiError {
+    try_later("no ledger has decided it yet")
+}
+
+fn try_later(why: &str) -> ApiError {
+    ErrorCode::TryLater.because(format!("{why}; send the same request again"))
 }

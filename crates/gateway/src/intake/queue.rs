@@ -65,6 +65,19 @@ impl Queue {
         }
     }
 
+    /// Takes those of the first `most` that may share an append. The receipt of a payment within the firm holds its whole append,
+    /// so that must have no step, which would show another customer's payment.
+    pub fn take_group(&mut self, most: usize) -> Vec<Job> {
+        let mut first = None;
+        let fits =
+            |job: &Job| (job.0.request.is_public()).is_none_or(|it| it == *first.get_or_insert(it));
+        let (group, rest): (Vec<_>, _) = self.due.drain(..most.min(self.due.len())).partition(fits);
+        rest.into_iter()
+            .rev()
+            .for_each(|job| self.due.push_front(job));
+        group
+    }
+
     pub fn take_due_but_blocks(&mut self) -> VecDeque<Job> {
         let (blocks, rest) = self.due.drain(..).partition(is_block);
         self.due = blocks;

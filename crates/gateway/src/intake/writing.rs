@@ -331,7 +331,7 @@ impl Writing {
     }
 
     async fn decide_group(&mut self, phones: &mut Phones) -> Result<()> {
-        let group = self.queue.due.drain(..GROUP.min(self.queue.due.len()));
+        let group = self.queue.take_group(GROUP).into_iter();
         let (requests, askers): (Vec<_>, Vec<_>) = group.unzip();
         let at_least = self.least_ledger;
         let decide = |rows: &mut Rows| {

@@ -79,6 +79,14 @@ pub struct Screening {
 }
 
 impl Screening {
+    /// It takes only the documented form. By itself, serde would also take `["allow", null]` or `{"verdict": {"allow": null}}`.
+    pub fn read(body: &[u8]) -> serde_json::Result<Screening> {
+        if !serde_json::from_slice::<serde_json::Value>(body)?["verdict"].is_string() {
+            return Err(serde::de::Error::custom("it has no string `verdict`"));
+        }
+        serde_json::from_slice(body)
+    }
+
     /// Cut short and cleaned, so that it can be stored.
     pub fn explain(&self) -> String {
         let verb = match self.verdict {

@@ -1,8 +1,10 @@
 //! The decisions of the back end's API: from a request to the writer, and from the posted books to its answer.
 //!
 //! No rule is checked here that the writer does not check again, since what is read here may be out of date by the time that
-//! an append is accepted. A request that is malformed is refused before its idempotency key is looked at, and changes
-//! nothing. Any other final answer, a refusal too, is recorded under the key, and every copy of the request gets the same.
+//! an append is accepted. So whatever a request goes by must be in its placement or among its `Grounds`.
+//!
+//! A request that is malformed is refused before its idempotency key is looked at, and changes nothing.
+//! Any other final answer, a refusal too, is recorded under the key, and every copy of the request gets the same.
 
 mod answers;
 mod customers;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::Serialize;
 use serde_json::json;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use trellis_books::records::{Attempt, Destination, Key, Order, Reason, Referral, Refusal};
 use trellis_books::rows::Answered;
 use trellis_books::{Authority, Credential, Decision, Grounds, Money, Placement, Request, Text};
@@ -15,8 +15,11 @@ use trellis_ledger::accounts::Transfer;
 use super::{Orders, PATIENCE, unrecorded};
 use crate::books::show_customer;
 use crate::error::{ApiError, ErrorCode, Reply};
-use crate::intake::{Outcome, grounds};
+use crate::intake::{Outcome, grounds, undecided};
 use crate::model::{Customer, HeldRequest, PaymentKind, Verdict, id_or_phone, is_phone, to_text};
+
+/// However long screening has taken, the reply waits this long for a ledger.
+const TIME_AFTER_SCREENING: Duration = Duration::from_secs(3);
 
 /// A request with an idempotency key.
 pub struct Ordering {
@@ -25,6 +28,7 @@ pub struct Ordering {
     pub grounds: Grounds,
     /// Until when its reply waits for a payment that is pending.
     pub deadline: Instant,
+    came: Instant,
     pub(super) asked: HeldRequest,
     /// Once it is known.
     attempt: Option<Attempt>,
@@ -99,6 +103,7 @@ impl Orders {
             },
             grounds: grounds(token),
             deadline: Instant::now() + wait,
+            came: Instant::now(),
             asked: HeldRequest { kind, request },
             attempt: None,
         })
@@ -207,6 +212,7 @@ impl Orders {
         request: impl Fn(Box<Placement>) -> Request,
         transfers: Option<mpsc::UnboundedSender<Transfer>>,
     ) -> Reply<Option<Answered>> {
+        let mut reply_by = None;
         loop {
             let request = request(placement.clone().into());
             let Outcome { decision, answer } = match transfers.clone() {
@@ -215,7 +221,7 @@ impl Orders {
                         .ask_telling(request, &it.grounds, it.patience(), transfers)
                         .await?
                 }
-                None => self.intake.ask(request, &it.grounds, it.patience()).await?,
+                None => self.ask_until(reply_by, it, request).await?,
             };
             let order = &placement.order;
             let first = match decision {
@@ -223,7 +229,12 @@ impl Orders {
                 Decision::Cleared => return Ok(None),
                 Decision::Held => return Err(self.held(it, order).await?),
                 // One with a trade of the firm's own desk must begin again, so that the trade is screened too.
-                Decision::Unscreened if placement.trade.is_none() => self.screen(it, order).await?,
+                Decision::Unscreened if placement.trade.is_none() => {
+                    let first = self.screen(it, order).await?;
+                    let latest = it.deadline.max(it.came + PATIENCE);
+                    reply_by = Some(latest.max(Instant::now() + TIME_AFTER_SCREENING));
+                    first
+                }
                 Decision::NeedsApproval { above } => {
                     let reason = self.approval_reason(Money {
                         amount: above,
@@ -237,16 +248,29 @@ impl Orders {
                 placement.is_screened = true;
                 continue;
             };
-            match self
-                .intake
-                .ask(first, &it.grounds, it.patience())
-                .await?
-                .decision
-            {
+            match self.ask_until(reply_by, it, first).await?.decision {
                 Decision::Done | Decision::Held => {}
                 decision => return Err(unrecorded(decision)),
             }
         }
+    }
+
+    /// Only the reply ends at `reply_by`. The request goes on, or one that is slow to screen would never be decided.
+    async fn ask_until(
+        &self,
+        reply_by: Option<Instant>,
+        it: &Ordering,
+        request: Request,
+    ) -> Reply<Outcome> {
+        let Some(reply_by) = reply_by else {
+            return self.intake.ask(request, &it.grounds, it.patience()).await;
+        };
+        let (intake, grounds, patience) = (self.intake.clone(), it.grounds.clone(), it.patience());
+        let asking = tokio::spawn(async move { intake.ask(request, &grounds, patience).await });
+        let asked = timeout_at(reply_by, asking)
+            .await
+            .map_err(|_| undecided())?;
+        asked.expect("asking does not panic")
     }
 
     /// What must be recorded in place of the order, unless the screening service allows it.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use trellis_books::records::{Destination, Reason};
-use trellis_books::{Credential, Freezing, Money, Placement, Text};
+use trellis_books::{Credential, Freezing, Money, Placement, Premise, Text};
 use trellis_ledger::accounts::{Move, Payee, Terms};
 use trellis_ledger::{AssetId, MAX_REFERENCE_BYTES, PublicKey, SecretKey};
 
@@ -151,11 +151,20 @@ impl Orders {
         if let Some(answered) = self.books.settled(it.key.id, it.deadline).await? {
             return self.answer(&it, answered).await;
         }
+        // No append brings a change of issuer, and an address may just have become a customer's.
+        (self.intake.await_the_present(&it.grounds, it.patience())).await?;
         let (mut owners, mut named) = (Vec::new(), Vec::new());
         match self.party(&request.owner, PublicKey::from_address).await? {
             Party::Outside(address) => owners.push(address),
             Party::Customer(name) => {
                 let Some(customer) = self.books.customer(name.as_str()).await? else {
+                    it.grounds.premises.push(match is_phone(name.as_str()) {
+                        true => Premise::Holder {
+                            phone: name,
+                            customer: None,
+                        },
+                        false => Premise::NoCustomer(name),
+                    });
                     let refused = self.refuse(&it, Reason::UnknownCustomer.into()).await?;
                     return self.answer(&it, refused).await;
                 };

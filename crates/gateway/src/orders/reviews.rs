@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use trellis_books::records::ReviewState::{self, Allowed, Held, Refused};
-use trellis_books::records::{self, Attempt, Reason, Refusal, Verdict};
+use trellis_books::records::{self, Verdict};
 use trellis_books::{Authority, Credential, Decision, Money, Request};
 
 use super::{Orders, unrecorded};
@@ -64,26 +64,13 @@ impl Orders {
             .ok_or_else(|| ErrorCode::BadRequest.because("the books lack that review's request"))
     }
 
-    /// Gives an allowed payment its final answer, once the token that ordered it may no longer pay. A payout's row needs none,
-    /// since its payout pauses.
+    /// Gives an allowed payment its final answer, once the token that ordered it may no longer pay.
     pub async fn refuse_as_revoked(&self, id: &str) -> Reply<()> {
         let row = self.books.review_row(id).await?;
-        let Some(key) = row.key().filter(|it| it.payout_row().is_none()) else {
+        let Some(refusal) = self.books.refusal_as_revoked(&row).await? else {
             return Ok(());
         };
-        let why = "the token that ordered it was revoked while it waited for its review";
-        let refusal = Refusal {
-            key: key.clone(),
-            reason: Reason::Declined,
-            details: self.keep_any(&row.customer, Some(why.into())).await?,
-            attempt: Some(Attempt {
-                customer: row.customer.clone(),
-                money: row.money,
-                reference: Vec::new(),
-            }),
-        };
-        let (payer, own) = (row.customer, grounds(Authority::Gateway));
-        match self.ask(Request::Refuse { refusal, payer }, &own).await? {
+        match self.ask(refusal, &grounds(Authority::Gateway)).await? {
             Decision::Done => Ok(()),
             decision => Err(unrecorded(decision)),
         }

@@ -4,6 +4,7 @@
 mod file;
 mod numbering;
 mod recording;
+mod succession;
 #[cfg(test)]
 mod tests;
 

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use trellis_books::records::{Policy, Setting};
+use trellis_books::records::Setting;
 use trellis_books::{Authority, Change, Decision, Grounds, Premise, Request, Stamp};
 
 use super::file::Standing;
 use super::numbering::Numbering;
+use super::succession::next_policy;
 use super::{InForce, Recorded};
 use crate::error::SetupError;
 use crate::intake::Intake;
@@ -70,8 +71,10 @@ impl InForce {
             return Ok(false);
         }
         let wanted = file.propose(recorded, assets, numbering)?;
-        let next =
-            (recorded.and_then(|it| without_replaced_secrets(it, &wanted))).unwrap_or(wanted);
+        let Ok(next) = next_policy(&self.0.books, intake, recorded, wanted).await else {
+            sleep(PAUSE_AFTER_FAILURE).await;
+            return Ok(false);
+        };
         let request = Request::Change {
             change: Change::Setting(Setting::Policy(next.into())),
             since: changed,
@@ -94,12 +97,4 @@ async fn ask(intake: &Intake, request: Request, changed: u64) -> Option<Decision
         sleep(PAUSE_AFTER_FAILURE).await;
     }
     Some(outcome.ok()?.decision)
-}
-
-/// Payouts and reviews know a token only by its name. So a name is revoked before it gets another secret.
-fn without_replaced_secrets(recorded: &Policy, wanted: &Policy) -> Option<Policy> {
-    let mut between = recorded.clone();
-    (between.tokens)
-        .retain(|name, old| wanted.tokens.get(name).is_none_or(|it| it.hash == old.hash));
-    (between != *recorded).then_some(between)
 }

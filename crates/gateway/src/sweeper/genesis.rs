@@ -20,8 +20,8 @@ const OUTPUTS_AT_ONCE: usize = 64;
 /// How long a node has to give a chunk before the next is asked too.
 const HEAD_START: Duration = Duration::from_millis(250);
 
-/// The start of each output's owner, with its asset and number, in order. That takes 16 bytes for an output.
-type Index = Vec<([u8; 6], AssetId, u64)>;
+/// The start of each output's owner, with its asset, number and amount, in order. That takes 24 bytes for an output.
+type Index = Vec<([u8; 6], AssetId, u64, u64)>;
 
 fn start_of(owner: &PublicKey) -> [u8; 6] {
     owner.0.as_chunks().0[0]
@@ -30,21 +30,23 @@ fn start_of(owner: &PublicKey) -> [u8; 6] {
 /// An output that seems to be a customer's.
 struct Claim {
     holder: Address,
-    asset: AssetId,
+    money: Money,
     number: u64,
+    /// Of all that the genesis gives this address in this asset.
+    total: i128,
 }
 
 impl Claim {
     fn key(&self) -> (Text, AssetId, u64) {
-        (self.holder.customer.clone(), self.asset, self.number)
+        (self.holder.customer.clone(), self.money.asset, self.number)
     }
 }
 
-/// What the nodes say of one. A lie about it only makes a sweep fail, or a refusal wait.
+/// What is known of one.
 struct Heard {
-    /// A ledger by which it was spent, if some answered and none of those shows it.
+    /// A ledger by which it was spent, if that can be believed.
     spent_by: Option<u64>,
-    is_from_all: bool,
+    is_final: bool,
 }
 
 impl Sweeper {
@@ -71,11 +73,15 @@ impl Sweeper {
                 let start = start_of(&holder.address);
                 let from = &index[index.partition_point(|it| it.0 < start)..];
                 let its = from.iter().take_while(|it| it.0 == start);
-                claims.extend(its.map(|&(_, asset, number)| Claim {
-                    holder: holder.clone(),
-                    asset,
-                    number,
-                }));
+                for of_asset in from[..its.count()].chunk_by(|one, next| one.1 == next.1) {
+                    let total = of_asset.iter().map(|it| i128::from(it.3)).sum();
+                    claims.extend(of_asset.iter().map(|&(_, asset, number, amount)| Claim {
+                        holder: holder.clone(),
+                        money: Money { asset, amount },
+                        number,
+                        total,
+                    }));
+                }
             }
             let posted = postings.borrow().last.sequence;
             self.books.note_uncredited(|it| {
@@ -109,7 +115,7 @@ impl Sweeper {
                     *spent_by = heard
                         .spent_by
                         .map(|ledger| spent_by.unwrap_or(ledger).min(ledger));
-                    if heard.spent_by.is_none() || !heard.is_from_all {
+                    if heard.spent_by.is_none() || !heard.is_final {
                         claims.push(claim);
                     }
                 }
@@ -117,29 +123,41 @@ impl Sweeper {
         }
     }
 
+    /// The books know of each sweep that this account has made. Nothing proves what a node says of an output, so that counts
+    /// only where they cannot know: if it was spent before their base, or by someone else.
     async fn sweep_unless_gone(&self, claim: &Claim, nodes: &[Client]) -> Heard {
-        let Claim { holder, number, .. } = claim;
+        let Claim {
+            holder,
+            money,
+            number,
+            total,
+        } = claim;
+        let credited = self.books.swept_unseen(&holder.customer, money.asset).await;
+        if credited.is_ok_and(|it| it >= *total) {
+            return Heard {
+                spent_by: Some(0),
+                is_final: true,
+            };
+        }
         let ask = async |node: &Client| {
             let reply = timeout(RETRY_GAP, node.output(*number)).await.ok()?.ok()?;
-            Some(match reply.status {
-                OutputStatus::Unspent { output } if output.owner.0 == holder.address => {
-                    let money = Money {
-                        asset: output.asset,
-                        amount: output.amount.0,
-                    };
-                    if let Some(sweep) = self.sign(holder, &[(*number, money)]) {
-                        self.submitter.send(sweep, 0);
-                    }
-                    None
-                }
-                _ => Some(reply.as_of),
-            })
+            let is_there = matches!(reply.status, OutputStatus::Unspent { output } if output.owner.0 == holder.address);
+            Some((!is_there).then_some(reply.as_of))
         };
         let answers = Vec::from_iter(join_all(nodes.iter().map(ask)).await.into_iter().flatten());
-        Heard {
-            is_from_all: answers.len() == nodes.len(),
-            spent_by: Option::<Vec<u64>>::from_iter(answers).and_then(|it| it.into_iter().max()),
+        let is_final = answers.len() == nodes.len();
+        let is_believed =
+            is_final && nodes.len() > 1 || self.books.working.head().carried_ms.is_some();
+        let spent_by = Option::<Vec<u64>>::from_iter(answers).and_then(|it| it.into_iter().max());
+        let spent_by = spent_by.filter(|_| is_believed);
+        if spent_by.is_none()
+            && let Some(sweep) = self.sign(holder, &[(*number, *money)])
+        {
+            // It goes to other nodes each time, since one that lies may drop it.
+            self.submitter
+                .send(sweep, rand::random_range(0..nodes.len()));
         }
+        Heard { spent_by, is_final }
     }
 }
 
@@ -170,7 +188,9 @@ async fn read_index(genesis: &Genesis, nodes: &[Client]) -> Index {
         };
         let outputs = bytes.as_chunks().0.iter().map(Output::from_bytes);
         let numbered = outputs.zip(chunk * GENESIS_CHUNK_OUTPUTS..);
-        index.extend(numbered.map(|(it, number)| (start_of(&it.owner), it.asset, number)));
+        index.extend(
+            numbered.map(|(it, number)| (start_of(&it.owner), it.asset, number, it.amount)),
+        );
     }
     index.sort_unstable();
     index

@@ -40,7 +40,7 @@ impl Treasury {
                 ErrorCode::NotFound.because(format!("there is no customer {customer}"))
             })
         };
-        let balance = self.books.find_in_the_present(find_balance).await?;
+        self.books.find_in_the_present(find_balance).await?;
         let (since, present) = self.books.thresholds().await?;
         let mut all = Vec::from_iter(present.into_iter().map(|(it, _)| it));
         all.retain(|it| (&it.customer, it.below.asset) != (&new.customer, new.below.asset));
@@ -59,7 +59,8 @@ impl Treasury {
             Instant::now() + PATIENCE,
         );
         match asked.await?.decision {
-            Decision::Done => Ok(self.books.show_threshold(&new, balance)),
+            // A fall from now on is reported, so the reply must have each one before.
+            Decision::Done => Ok(self.books.show_threshold(&new, find_balance().await?)),
             decision => Err(unrecorded(decision)),
         }
     }

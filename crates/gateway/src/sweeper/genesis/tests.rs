@@ -1,11 +1,12 @@
+use std::path::Path;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Bytes;
 use axum::routing::{get, post};
 use tokio::sync::mpsc;
-use trellis_books::Request;
 use trellis_books::records::{Carried, Chunk, Profile};
+use trellis_books::{Request, Uncredited};
 use trellis_client::api::OutputReply;
 use trellis_ledger::Payment;
 
@@ -14,6 +15,8 @@ use crate::books::Books;
 use crate::keys::Keys;
 use crate::submitter::Submitter;
 use crate::test_network::*;
+
+const ANNS_OUTPUT: usize = 2;
 
 /// It gives `chunk` for the genesis and `status` for any output, and hands on what is submitted.
 async fn node(
@@ -37,18 +40,14 @@ async fn node(
     client
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_output_of_the_genesis_is_credited_though_the_first_node_lies_about_it() {
+/// Books with the customer `ann`, to whom the last output of the genesis gives 7.
+async fn funded(folder: &Path) -> (Network, Gateway, Arc<Books>) {
     let output = Output {
         owner: Keys::from_seed(&NORTH.seed(0)).customer("ann").public(),
         asset: USD,
         amount: 7,
     };
     let mut net = Network::with_outputs(1, &[output]);
-    let (chunk, number) = (
-        Vec::from_iter(net.outputs.iter().flat_map(Output::to_bytes)),
-        net.outputs.len() as u64 - 1,
-    );
     let mut model = Gateway::new(&net, NORTH, 1);
     net.accept(&[net.opening(NORTH)]);
     model.catch_up(&net).unwrap();
@@ -68,8 +67,7 @@ async fn an_output_of_the_genesis_is_credited_though_the_first_node_lies_about_i
         .unwrap()
         .payment]);
 
-    let folder = tempfile::tempdir().unwrap();
-    let location = folder.path().join("books.sqlite").display().to_string();
+    let location = folder.join("books.sqlite").display().to_string();
     let books = Arc::new(
         Books::open_unserved(
             &location,
@@ -90,10 +88,24 @@ async fn an_output_of_the_genesis_is_credited_though_the_first_node_lies_about_i
         < 2
     {}
     books.saved().await;
+    (net, model, books)
+}
+
+fn chunk_of(net: &Network) -> Vec<u8> {
+    net.outputs.iter().flat_map(Output::to_bytes).collect()
+}
+
+fn unspent(output: Output) -> OutputStatus {
+    OutputStatus::Unspent {
+        output: (ANNS_OUTPUT as u64, output).into(),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_output_of_the_genesis_is_credited_though_the_first_node_lies_about_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut net, mut model, books) = funded(folder.path()).await;
     let (sender, mut submitted) = mpsc::unbounded_channel();
-    let unspent = |output| OutputStatus::Unspent {
-        output: (number, output).into(),
-    };
     let nodes = vec![
         node(
             Vec::new(),
@@ -101,7 +113,7 @@ async fn an_output_of_the_genesis_is_credited_though_the_first_node_lies_about_i
             mpsc::unbounded_channel().0,
         )
         .await,
-        node(chunk, unspent(output), sender).await,
+        node(chunk_of(&net), unspent(net.outputs[ANNS_OUTPUT]), sender).await,
     ];
     let submitter = Submitter::new(&nodes);
     tokio::spawn(Sweeper { books, submitter }.run_for_genesis(nodes));
@@ -113,4 +125,33 @@ async fn an_output_of_the_genesis_is_credited_though_the_first_node_lies_about_i
     net.accept(&[Payment::parse(sweep).unwrap()]);
     model.catch_up(&net).unwrap();
     assert_eq!(model.balance("ann", USD).amount, 7);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn payments_wait_for_an_output_of_the_genesis_just_until_its_sweep_is_posted_whatever_a_node_says()
+ {
+    for calls_it_spent in [true, false] {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut net, _, books) = funded(folder.path()).await;
+        let status = match calls_it_spent {
+            true => OutputStatus::Spent,
+            false => unspent(net.outputs[ANNS_OUTPUT]),
+        };
+        let (sender, mut submitted) = mpsc::unbounded_channel();
+        let nodes = vec![node(chunk_of(&net), status, sender).await];
+        let sweeper = Sweeper {
+            books: books.clone(),
+            submitter: Submitter::new(&nodes),
+        };
+        tokio::spawn(sweeper.run_for_genesis(nodes));
+
+        let sweep = timeout(6 * REPLY_TIME, submitted.recv()).await.unwrap();
+        let is_awaited = |it: &Arc<Uncredited>| it.outputs.values().any(Option::is_none);
+        let mut uncredited = books.uncredited();
+        assert!(is_awaited(&uncredited.borrow()));
+        net.accept(&[Payment::parse(sweep.unwrap()).unwrap()]);
+        books.post(&net.ledgers[2..], None).await.unwrap().unwrap();
+        let credited = timeout(6 * REPLY_TIME, uncredited.wait_for(|it| !is_awaited(it)));
+        assert!(credited.await.is_ok());
+    }
 }
