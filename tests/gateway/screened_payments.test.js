@@ -30,7 +30,14 @@ after(() => site?.close());
 test("the receipt of a payment within the firm holds nothing of a payment to a wallet that was sent with it", async () => {
   const [east, [{ address }]] = [await firmWithAnnAndBob("east"), await network.wallet("list")];
   const kinds = [TO_BOB, { ...TO_BOB, to: address, reference: "clinic bill" }];
-  const { answers } = await east.call("POST", "/v1/orders?wait_ms=60000", { orders: Array.from({ length: 40 }, (_, place) => ({ key: `key-${place}`, payment: kinds[place % 2] })) });
+  const answers = [];
+  async function rush(client) {
+    for (let turn = 0; turn < 8; turn++) {
+      const orders = [...kinds, ...kinds].map((payment, place) => ({ key: `${client}-${turn}-${place}`, payment }));
+      answers.push(...(await east.call("POST", "/v1/orders?wait_ms=60000", { orders })).answers);
+    }
+  }
+  await Promise.all([..."abcdefgh"].map(rush));
   for (const { payment } of answers.filter((_, place) => place % 2 === 0)) {
     const receipt = await eventually("it has a receipt", () => east.call("GET", `/v1/payments/${payment.id}/receipt`));
     assert.doesNotMatch(atob(receipt.payment), /clinic bill/, "it shows the other's reference");

@@ -7,6 +7,7 @@ mod appends_in_flight_only_make_others_wait;
 mod copies_agree_whatever_is_restored;
 mod credits_wait_for_their_reviews;
 mod deposits_are_credited_once;
+mod every_answer_was_true;
 mod merchants;
 mod network;
 mod nothing_gets_around_the_gate;
