@@ -37,7 +37,7 @@ mod view;
 pub use books::{Books, RowsNeeded, Tables};
 pub use deciding::{
     AUTHORIZATION_MS, Asked, Authority, Block, Change, Credential, Decision, Flight, Freezing,
-    Grounds, OPEN_PER_PARTNER, PayoutPlacement, Placement, Premise, REFUSAL_WINDOW_MS,
+    Grounds, OPEN_PER_PARTNER, OwedBlocks, PayoutPlacement, Placement, Premise, REFUSAL_WINDOW_MS,
     REFUSALS_PER_FIRM, REFUSALS_PER_PAYER, Request, Stamp, Uncredited, Writer, Written,
 };
 pub use dump::{Line, Logged};

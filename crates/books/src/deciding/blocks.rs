@@ -3,10 +3,11 @@
 //! A block must act at once, also if no ledger closes before whoever asked for it gives up. So the writer owes it, and puts it
 //! ahead of all else in every append until it is posted. No earlier change of the customer's controls can cancel that debt.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::Hash;
 
-use super::Writer;
 use super::draft::Draft;
 use super::request::{Change, Request};
 use crate::books::Books;
@@ -21,11 +22,14 @@ pub struct Block {
     pub since: u64,
 }
 
+#[derive(Clone, Default)]
+pub struct OwedBlocks(Vec<Owed>);
+
 #[derive(Clone)]
-pub struct Owed {
-    pub block: Block,
+struct Owed {
+    block: Block,
     /// The appends that have it. Books that lag may post one of those together with a later end of the block.
-    pub carriers: Vec<Hash>,
+    carriers: Vec<Hash>,
 }
 
 impl Request {
@@ -68,31 +72,39 @@ impl Block {
     }
 }
 
-impl Writer {
+impl OwedBlocks {
     pub fn owe(&mut self, block: Block) {
-        if !self.owed_blocks().any(|it| *it == block) {
+        if !self.contains(&block) {
             let carriers = Vec::new();
-            self.blocks.push(Owed { block, carriers });
+            self.0.push(Owed { block, carriers });
         }
     }
 
     /// For a block that another process has seen posted.
     pub fn forgive(&mut self, block: &Block) {
-        self.blocks.retain(|it| it.block != *block);
+        self.0.retain(|it| it.block != *block);
     }
 
-    pub fn owed_blocks(&self) -> impl Iterator<Item = &Block> {
-        self.blocks.iter().map(|it| &it.block)
+    pub fn iter(&self) -> impl Iterator<Item = &Block> {
+        self.0.iter().map(|it| &it.block)
     }
 
-    /// Whether [`Writer::decide`] may have something to record even without a request.
-    pub fn owes_blocks(&self) -> bool {
-        !self.blocks.is_empty()
+    pub fn contains(&self, block: &Block) -> bool {
+        self.iter().any(|it| it == block)
     }
 
-    pub(super) fn forget_posted_blocks(&mut self, Books { head, tables }: &mut Books) {
+    /// That append has a block for each of the `blocked` customers.
+    pub(super) fn note_carrier(&mut self, append: Hash, blocked: &BTreeSet<Text>) {
+        let carried = self
+            .0
+            .iter_mut()
+            .filter(|it| blocked.contains(it.block.customer()));
+        carried.for_each(|it| it.carriers.push(append));
+    }
+
+    pub(super) fn forget_posted(&mut self, Books { head, tables }: &mut Books) {
         let is_posted = |id: &Hash| head.account.as_ref().is_some_and(|it| it.has_accepted(id));
-        self.blocks.retain(|Owed { block, carriers }| {
+        self.0.retain(|Owed { block, carriers }| {
             let row = tables.customers.get(block.customer());
             !row.is_some_and(|it| block.is_met_by(it)) && !carriers.iter().any(is_posted)
         });

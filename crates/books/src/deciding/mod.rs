@@ -31,8 +31,7 @@ use std::sync::Arc;
 use trellis_ledger::accounts::{MAX_NAMES, ShortId};
 use trellis_ledger::{AssetId, Hash};
 
-pub use self::blocks::Block;
-use self::blocks::Owed;
+pub use self::blocks::{Block, OwedBlocks};
 pub use self::deals::AUTHORIZATION_MS;
 use self::draft::{Decided, Draft, Item};
 pub use self::flight::Flight;
@@ -75,7 +74,7 @@ pub struct Writer {
     ahead: Ahead,
     presence: Presence,
     refusals: Refusals,
-    blocks: Vec<Owed>,
+    pub blocks: OwedBlocks,
 }
 
 pub struct Written {
@@ -98,7 +97,7 @@ impl Writer {
             entropy: Hash::default(),
             presence: Presence::default(),
             refusals: Refusals::default(),
-            blocks: Vec::new(),
+            blocks: OwedBlocks::default(),
             clock_ms: 0,
             uncredited: Arc::default(),
             flights: Vec::new(),
@@ -110,7 +109,7 @@ impl Writer {
     /// Decides `requests` from one read of the books. That read is the append's basis, and it names just the appends
     /// whose reservations these decisions saw.
     pub fn decide(&mut self, books: &mut Books, requests: &[Asked]) -> Result<Written, RowsNeeded> {
-        self.forget_posted_blocks(books);
+        self.blocks.forget_posted(books);
         self.presence.note(&books.head, &self.flights);
         let key = books.head.account.as_ref().map(|it| it.key);
         let keys = self.keys.iter().find(|it| Some(it.view.signer) == key);
@@ -149,9 +148,7 @@ impl Writer {
         let flight = draft.sign(keys, names)?;
         if let Some(flight) = &flight {
             self.adopt(flight.clone());
-            let carried =
-                (self.blocks.iter_mut()).filter(|it| blocked.contains(it.block.customer()));
-            carried.for_each(|it| it.carriers.push(flight.id));
+            self.blocks.note_carrier(flight.id, &blocked);
             if let Some(came) = unwitnessed {
                 self.presence.add_witness(flight.id, came, is_ping);
             }
@@ -164,6 +161,11 @@ impl Writer {
         })
     }
 
+    /// Whether [`Writer::decide`] may have something to record even without a request.
+    pub fn owes_blocks(&self) -> bool {
+        self.blocks.iter().next().is_some()
+    }
+
     /// Whether a request that was [`Decision::Behind`] has a witness in flight, and so need not be asked again yet.
     pub fn awaits_witness(&self, came: Stamp) -> bool {
         self.presence.proven() < came && came <= self.presence.witnessed()
@@ -174,7 +176,7 @@ impl Writer {
 fn decide_all(
     draft: &mut Draft,
     requests: &[Asked],
-    owed: &[Owed],
+    owed: &OwedBlocks,
     proven: Stamp,
 ) -> (Vec<Decision>, usize) {
     let (mut decisions, mut fitted) = (vec![None; requests.len()], requests.len());
@@ -190,7 +192,7 @@ fn decide_all(
         }
     };
     decide_those(draft, |it| it.block().is_some());
-    for Owed { block, .. } in owed {
+    for block in owed.iter() {
         let asked = block.request(draft).into();
         decide(draft, &asked, proven);
     }

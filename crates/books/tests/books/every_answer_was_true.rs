@@ -22,7 +22,6 @@ const LIMIT: u64 = 60;
 /// How things stood after one ledger, by books that never lag.
 #[derive(Debug)]
 struct Truth {
-    day: u64,
     balance: i128,
     /// By the close times of the ledgers that made her payments.
     spent: u64,
@@ -181,7 +180,6 @@ impl Run {
         assert!(*spent <= LIMIT, "a day's ledgers have passed its limit");
         let (balance, tables) = (self.judge.balance("ann", USD), &mut self.judge.books.tables);
         self.truths.push(Truth {
-            day,
             balance: balance.amount,
             spent: *spent,
             is_frozen: !balance.frozen.is_empty(),

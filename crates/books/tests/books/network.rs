@@ -609,7 +609,7 @@ impl Gateway {
 
     pub fn decide_on_grounds(&mut self, requests: &[Asked]) -> (Vec<Decision>, Option<Payment>) {
         let blocks = requests.iter().filter_map(|it| it.request.block());
-        blocks.for_each(|it| self.writer.owe(it));
+        blocks.for_each(|it| self.writer.blocks.owe(it));
         if self.rehearses {
             let decide =
                 |books: &mut Books| Ok(self.writer.clone().decide(books, requests)?.decisions);

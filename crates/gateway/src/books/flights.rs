@@ -70,7 +70,7 @@ impl Turn {
         for (body,) in bodies {
             writer.adopt(decode(&body)?);
         }
-        owed_blocks::brief(&mut self.session, &mut self.blocks, writer).await
+        owed_blocks::brief(&mut self.session, &mut self.blocks, &mut writer.blocks).await
     }
 
     /// The database has the ledgers up to `saved`.
@@ -101,7 +101,7 @@ impl Turn {
         self.session
             .upsert_columns(FLIGHT_ID.table, new, again)
             .await?;
-        owed_blocks::note_posted(&mut self.session, &self.blocks, writer).await?;
+        owed_blocks::note_posted(&mut self.session, &self.blocks, &writer.blocks).await?;
         self.session.commit().await
     }
 

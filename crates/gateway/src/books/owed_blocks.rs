@@ -3,7 +3,7 @@
 //!
 //! A row loses its body once its block is posted. A row that is missing was lost in a restore, and is put back from memory.
 
-use trellis_books::{Block, Text, Writer};
+use trellis_books::{Block, OwedBlocks, Text};
 
 use super::Books;
 use super::tables::{decode, encode};
@@ -33,27 +33,27 @@ impl Books {
     }
 }
 
-/// Makes `writer` owe the blocks that are `listed`, and no others but those that the database has lost. It lists those again.
+/// Makes a writer owe the blocks that are `listed`, and no others but those that the database has lost. It lists those again.
 pub async fn brief(
     session: &mut Session,
     listed: &mut Vec<Block>,
-    writer: &mut Writer,
+    owed: &mut OwedBlocks,
 ) -> Result<()> {
-    let unlisted = writer.owed_blocks().filter(|it| !listed.contains(it));
+    let unlisted = owed.iter().filter(|it| !listed.contains(it));
     for block in Vec::from_iter(unlisted.cloned()) {
         match keep(session, &block).await? {
             true => listed.push(block),
-            false => writer.forgive(&block),
+            false => owed.forgive(&block),
         }
     }
-    listed.iter().for_each(|it| writer.owe(it.clone()));
+    listed.iter().for_each(|it| owed.owe(it.clone()));
     Ok(())
 }
 
-/// Marks those of the `listed` blocks as posted that `writer` no longer owes.
-pub async fn note_posted(session: &mut Session, listed: &[Block], writer: &Writer) -> Result<()> {
+/// Marks those of the `listed` blocks as posted that are no longer `owed`.
+pub async fn note_posted(session: &mut Session, listed: &[Block], owed: &OwedBlocks) -> Result<()> {
     for block in listed {
-        if !writer.owed_blocks().any(|it| it == block) {
+        if !owed.contains(block) {
             let sql = "UPDATE owed_blocks SET body = NULL WHERE id = $1";
             session
                 .execute(sql, vec![id_of(block).as_str().into()])
