@@ -17,7 +17,7 @@ use crate::scene::*;
 const SCHEDULES: u64 = 60;
 const STEPS: u32 = 300;
 /// Ann's, for a day. Every order is hers.
-const LIMIT: u64 = 60;
+const LIMIT: u64 = 100;
 
 /// How things stood after one ledger, by books that never lag.
 #[derive(Debug)]
@@ -100,7 +100,7 @@ impl Run {
 
     fn ask(&mut self, key: u64) {
         let (amount, came) = (
-            *[1, 10, 35].choose(&mut self.rng).unwrap(),
+            *[10, 20, 45].choose(&mut self.rng).unwrap(),
             self.truths.len() - 1,
         );
         let (copy, requests) = self.copies.choose_mut(&mut self.rng).unwrap();
@@ -140,7 +140,7 @@ impl Run {
         let (rng, net, ann) = (&mut self.rng, &self.net, NORTH.customer("ann").public());
         let change = |it| vec![self.judge.clone().write(&[self.judge.changing(it)])];
         let others = match rng.random_range(0..20) {
-            0..4 => vec![net.deposit(&[ann], usd(30))],
+            0..4 => vec![net.deposit(&[ann], usd(10))],
             4..8 => vec![net.freeze(ann, USD, rng.random_bool(0.3))],
             8 => change(Change::Controls(controls("bob", rng.random_bool(0.2), &[]))),
             9 => change(new_secret(Hash(rng.random()))),
