@@ -196,6 +196,7 @@ impl Rounds {
     fn tend(&mut self) -> Result<(), StorageError> {
         let bytes = self.budget_bytes.map_or(0, |_| self.measure());
         if let Some(archiver) = &mut self.archiver {
+            archiver.take_stock()?;
             archiver.prune(excess(bytes, self.budget_bytes))?;
             archiver.tend_headers()?;
             self.is_archiving |= archiver.holds_up_fetching();

@@ -1,6 +1,9 @@
 //! Rebuilding the data folder of a node that is not running, from an archive.
 
-use trellis_store::{Opened, Options, Restored};
+use std::sync::Arc;
+
+use trellis_replica::StorageError;
+use trellis_store::{Archiver, Disk, Opened, Options, RestoreError, Restored, read_history};
 
 use crate::disk_keeper::{excess, folder_bytes};
 use crate::{DataFolder, NodeConfig, NodeError, key_file, open_archive};
@@ -24,18 +27,42 @@ pub fn restore(
     let after_sync = |opened: &mut Opened| {
         progress(opened.recovered.state.tip().sequence);
         let excess = excess(folder_bytes(&config.data), config.disk.budget_bytes());
-        if let Some(archiver) = opened.archiver.as_mut().filter(|_| excess > 0)
-            && archiver.prune(excess)? == 0
-        {
-            while archiver.archive_next(u64::MAX)? {}
+        if let Some(archiver) = opened.archiver.as_mut().filter(|_| excess > 0) {
+            match keep_to_budget(archiver, excess) {
+                // As a running node does, it goes over its budget while its own archive is away.
+                Err(error @ StorageError::Unreachable(_)) => {
+                    tracing::warn!("{error}; the restore prunes nothing more");
+                    opened.archiver = None;
+                }
+                outcome => outcome?,
+            }
         }
         Ok(())
     };
-    Ok(trellis_store::restore(
-        open_archive(source)?,
+    let source = open_archive(source)?;
+    let restored = trellis_store::restore(
+        source,
         config.network,
         folder.disk()?,
-        options,
+        options.clone(),
         after_sync,
-    )?)
+    )?;
+    if all_history {
+        check_has_all(folder.disk()?, options, restored.replayed_from)?;
+    }
+    Ok(restored)
+}
+
+fn keep_to_budget(archiver: &mut Archiver, excess: u64) -> Result<(), StorageError> {
+    if archiver.prune(excess)? == 0 {
+        while archiver.archive_next(u64::MAX)? {}
+    }
+    Ok(())
+}
+
+/// The folder may have pruned or skipped some of the ledgers up to `last`, which the restore did not copy.
+fn check_has_all(disk: Arc<dyn Disk>, options: Options, last: u64) -> Result<(), RestoreError> {
+    let history = read_history(disk, options)?;
+    let lacking = (1..=last).find(|it| !matches!(history.ledger(*it), Ok(Some(_))));
+    lacking.map_or(Ok(()), |it| Err(RestoreError::NotAllHistory(it)))
 }

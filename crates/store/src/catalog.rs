@@ -1,6 +1,6 @@
 //! A store's own record of which ledgers its archive has given back, and in which bundles they are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -95,6 +95,17 @@ impl Catalog {
             )?;
         }
         Ok(())
+    }
+
+    pub fn runs_in_other_bundles_than(
+        &self,
+        bundles: &BTreeSet<BundleId>,
+    ) -> Vec<RangeInclusive<u64>> {
+        let records = self.records.lock();
+        let others = records
+            .values()
+            .filter(|(_, it)| !bundles.contains(&it.bundle));
+        others.map(|(_, it)| it.first..=it.last).collect()
     }
 
     pub fn volumes(&self) -> Result<Vec<u64>, StorageError> {

@@ -22,6 +22,8 @@ pub(crate) enum Name {
     Catalog(u64),
     /// Which archive the catalog is about.
     ArchiveIdentity,
+    /// Where that archive was last found.
+    ArchiveLocation,
     /// The seals on changes of the trust map, from segments that were pruned.
     KeptSeals,
     /// The commit certificates that make up for missing seals on this ledger, which changed the trust map.
@@ -69,6 +71,7 @@ impl Name {
             Name::Log(number) => ("log", Some(number)),
             Name::Catalog(number) => ("archive-catalog", Some(number)),
             Name::ArchiveIdentity => ("archive-identity", None),
+            Name::ArchiveLocation => ("archive-location", None),
             Name::KeptSeals => ("kept-seals", None),
             Name::Commits(number) => ("commits", Some(number)),
             Name::ChangeOfKeys(number) => ("change-of-keys", Some(number)),
@@ -114,6 +117,7 @@ impl Name {
             return [
                 Genesis,
                 ArchiveIdentity,
+                ArchiveLocation,
                 KeptSeals,
                 Staging,
                 StagedTail,

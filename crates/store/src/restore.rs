@@ -36,6 +36,11 @@ pub enum RestoreError {
          installed. Do not start the node yet: if you trust that restart, run `trellis recover install` and restore again"
     )]
     RestartNotInstalled { tip: u64, restart: Hash },
+    #[error(
+        "the data folder lacks ledger {0}, and a restore only adds to a folder's end. For all history, remove every file \
+         in its `store` but `votes-*`, and restore again"
+    )]
+    NotAllHistory(u64),
     #[error(transparent)]
     Open(#[from] OpenError),
     #[error(transparent)]
@@ -148,7 +153,14 @@ fn fetch_newest_snapshot(
     let Some((archive, archiver)) = options.archive.as_deref().zip(opened.archiver.as_mut()) else {
         return Ok(false);
     };
-    while let Some(point) = RestorePoint::newest(archive, &options.key.public(), end)? {
+    // The firm may have lost its own archive too, and be restoring from another's.
+    let newest = |end| {
+        RestorePoint::newest(archive, &options.key.public(), end).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot look for a snapshot in this node's own archive; replaying from the genesis");
+            None
+        })
+    };
+    while let Some(point) = newest(end) {
         end = point.snapshot.header.sequence;
         if history.header(end)?.as_ref() != Some(&point.snapshot.header) {
             continue;

@@ -36,7 +36,10 @@ enum Kind {
 
 impl Source {
     pub fn open(source: &str, archive: Option<String>, access: &Access) -> Result<Source> {
-        if source.starts_with("s3://") || Path::new(source).join("genesis-outputs").is_dir() {
+        let has = |folder| Path::new(source).join(folder).is_dir();
+        if source.starts_with("s3://")
+            || ["genesis-outputs", "ledgers", "marks"].into_iter().any(has)
+        {
             Source::archive(source)
         } else if source.contains("://") {
             Source::api(access.client(source)?)
@@ -49,7 +52,7 @@ impl Source {
         let history = Arc::new(ArchivedHistory::open(open_archive(location)?)?);
         Ok(Source {
             genesis: history.genesis(),
-            tip: history.tip(),
+            tip: history.last_named()?,
             kind: Kind::Stored {
                 history,
                 _lock: None,

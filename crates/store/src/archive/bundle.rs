@@ -7,7 +7,7 @@ use trellis_ledger::{Batch, Domain, Hash, Header, Ledger, Proposal, Seal, encode
 use trellis_replica::StorageError;
 
 use super::recent::Recent;
-use super::{Archive, get, list, put_and_verify};
+use super::{Archive, get, highest_in_names, list, put_and_verify};
 
 /// The first byte of each of these objects. It changes whenever their layout does.
 pub(super) const FORMAT: u8 = 1;
@@ -191,6 +191,11 @@ impl Unfinished {
         let bytes = encode(&(FORMAT, self));
         let name = format!("{UNFINISHED}/{tip:012}-{}", OBJECT.hash(&bytes));
         put_and_verify(archive, &name, &bytes)
+    }
+
+    /// The last ledger of the node that went furthest before it was stopped. It had archived them all.
+    pub(super) fn furthest_tip(archive: &dyn Archive) -> Result<Option<u64>, StorageError> {
+        highest_in_names(archive, UNFINISHED, 0)
     }
 
     /// Together, those of all nodes that were stopped at ledger `least_tip` or later. Nothing in them is checked.

@@ -11,7 +11,7 @@ use trellis_replica::{History, StorageError};
 
 use super::{
     Abandoned, Archive, BundleCache, BundleId, Entry, FOLDER_LEDGERS, GENESIS, LOST, LateId,
-    add_late_seals, get, get_genesis_chunk, most_commits, unreachable,
+    Unfinished, Volume, add_late_seals, get, get_genesis_chunk, most_commits, unreachable,
 };
 
 /// The archive as it was when this was opened. A ledger that is read twice is the same both times, or the read fails.
@@ -45,6 +45,17 @@ impl ArchivedHistory {
             was_sound: Mutex::default(),
             archive,
         })
+    }
+
+    /// The last ledger that the archive should have. It is past the tip if the newest bundles are lost, and other objects
+    /// still name their ledgers.
+    pub fn last_named(&self) -> Result<u64, StorageError> {
+        let archive = &*self.archive;
+        let named = Volume::last_header(archive)?.max(Unfinished::furthest_tip(archive)?);
+        // The name may also be of a chain that was given up, or have come since this was opened.
+        let bundles = BundleId::list_all(archive)?;
+        let lost = named.filter(|last| bundles.iter().all(|it| it.last < *last));
+        Ok(lost.unwrap_or(self.tip()))
     }
 
     /// From the sound bundle that begins nearest before it.

@@ -70,6 +70,16 @@ pub(crate) fn list(archive: &dyn Archive, folder: &str) -> Result<Vec<String>, S
         .map_err(|error| unreachable(folder, error))
 }
 
+/// The names in `folder` have fields between hyphens. This is the highest number in the field at that place.
+fn highest_in_names(
+    archive: &dyn Archive,
+    folder: &str,
+    place: usize,
+) -> Result<Option<u64>, StorageError> {
+    let field = |name: &String| name.rsplit('/').next()?.split('-').nth(place)?.parse().ok();
+    Ok(list(archive, folder)?.iter().filter_map(field).max())
+}
+
 /// Succeeds only once the archive has given the same bytes back.
 pub(crate) fn put_and_verify(
     archive: &dyn Archive,

@@ -11,7 +11,7 @@ use trellis_replica::StorageError;
 
 use super::bundle::{FORMAT, decode};
 use super::recent::Recent;
-use super::{Archive, get, list, put_and_verify};
+use super::{Archive, get, highest_in_names, list, put_and_verify};
 
 const HEADERS: &str = "headers";
 /// A full one takes 19 MB.
@@ -36,6 +36,10 @@ impl Volume {
 
     pub fn list_names(archive: &dyn Archive) -> Result<BTreeSet<String>, StorageError> {
         Ok(list(archive, HEADERS)?.into_iter().collect())
+    }
+
+    pub fn last_header(archive: &dyn Archive) -> Result<Option<u64>, StorageError> {
+        highest_in_names(archive, HEADERS, 1)
     }
 
     pub fn has(&self, headers: &[Header]) -> bool {

@@ -6,8 +6,10 @@ mod earlier_runs;
 mod first_outputs;
 mod other_chains;
 mod snapshots;
+mod stocktaking;
 mod volumes;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -45,6 +47,8 @@ pub struct Archiver {
     archived_seals: BTreeSet<LateId>,
     /// Whether this run has seen that the archive lists the headers of every pruned volume.
     has_listed_volumes: bool,
+    /// Whether this run has compared the catalog with the archive, and has missed no bundle since.
+    has_taken_stock: Cell<bool>,
     /// The last ledgers of the gaps that are left to the archive, when it was last compared with them.
     compared_gaps: Vec<u64>,
     /// The node's tip when it was last compared with the archive. `None` once it has passed the archive's end.
@@ -62,6 +66,7 @@ impl Archiver {
             identity: None,
             archived_seals: BTreeSet::new(),
             has_listed_volumes: false,
+            has_taken_stock: Cell::new(false),
             compared_gaps: Vec::new(),
             compared_tip: Some(0),
             snapshots: SnapshotCopier::default(),
@@ -116,27 +121,33 @@ impl Archiver {
         }
     }
 
-    /// A node may be started with another archive for as long as it can fill that from its own folder.
+    /// A node may be given another location for as long as it can fill that from its own folder. If the location is
+    /// the same and the mark is gone, its disk may only be unmounted.
     fn first_identity(&self) -> Result<Identity, StorageError> {
         let (files, archive) = (&self.shared.files, &*self.archive);
         let names = files.list()?;
         let has_pruned = !self.shared.gaps.lock().pruned().is_empty()
             || names.iter().any(|it| matches!(it, Name::PackedGenesis(_)))
             || !names.contains(&Name::Log(1)) && names.iter().any(|it| matches!(it, Name::Log(_)));
-        if let Some(kept) = Identity::load(files)?
-            && (has_pruned || kept.is_of(archive)?)
-        {
-            return Ok(kept);
+        let location = &self.shared.options.archive_location;
+        let may_begin_anew = !has_pruned && Identity::was_seen_elsewhere_than(files, location)?;
+        if let Some(kept) = Identity::load(files)? {
+            if kept.is_of(archive)? {
+                return Identity::note_location(files, location).map(|()| kept);
+            } else if !may_begin_anew {
+                return Err(Identity::mismatch());
+            }
         }
         // Another network's archive gets no mark. Nor does an empty place if the file is damaged, since only its removal
         // is the operator's word.
-        if !self.has_genesis()? && has_pruned && names.contains(&Name::ArchiveIdentity) {
+        if !self.has_genesis()? && !may_begin_anew && names.contains(&Name::ArchiveIdentity) {
             return Err(Identity::mismatch());
         }
         let catalog = &self.shared.catalog;
         (catalog.volumes()?.into_iter()).try_for_each(|volume| catalog.forget_volume(volume))?;
         files.sync_names()?;
-        Identity::create(files, archive)
+        let identity = Identity::create(files, archive)?;
+        Identity::note_location(files, location).map(|()| identity)
     }
 
     /// Archives a little more, with no ledger after `last`. Returns whether there was anything.
@@ -357,6 +368,7 @@ impl Archiver {
         run: RangeInclusive<u64>,
     ) -> Result<Option<BundleId>, StorageError> {
         let listed = BundleId::list_near(&*self.archive, *run.start())?;
+        self.look_for_the_bundle_before(*run.start(), &listed);
         let ours = match self.find_bundle(*run.start(), listed.clone())? {
             Some(found) => Some(found),
             None => self.put_bundle(run.clone())?,

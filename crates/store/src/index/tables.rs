@@ -86,8 +86,14 @@ impl Tables {
             }
         };
         let forgotten = entries.get(FORGOTTEN)?;
+        let forgotten = forgotten.map_or(Ok(0), |bytes| u64::try_from_slice(&bytes))?;
+        if forgotten > 0 && budget_bytes.is_none() {
+            return Err(IndexError::Unusable(
+                "they lack old ledgers, and no longer have a budget".into(),
+            ));
+        }
         Ok(Tables {
-            forgotten: forgotten.map_or(Ok(0), |bytes| u64::try_from_slice(&bytes))?,
+            forgotten,
             entries,
             database,
             salt,

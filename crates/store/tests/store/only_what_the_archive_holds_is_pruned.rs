@@ -18,6 +18,7 @@ fn chain(ledgers: u64) -> Chain {
 fn options(archive: &Arc<MemoryArchive>) -> Options {
     Options {
         archive: Some(archive.clone()),
+        archive_location: format!("{:p}", *archive),
         ..Options::tiny(&key())
     }
 }
@@ -232,4 +233,56 @@ fn a_node_that_has_marked_its_archive_anew_still_knows_that_it_has_pruned() {
         archive_up_to(&mut Node::open_with(chain, &tape, options(own)), 50);
         tape
     });
+}
+
+#[test]
+fn an_empty_mount_point_never_becomes_the_archive_of_a_node_that_has_not_pruned() {
+    let (chain, archive) = (chain(90), Arc::<MemoryArchive>::default());
+    let tape = founded(&chain);
+    let mut node = Node::open_with(&chain, &tape, options(&archive));
+    node.run_to(50).unwrap();
+    archive_up_to(&mut node, 40);
+    drop(node);
+    // Folders of release 0.2.0 do not say where their archive was.
+    let mut older = tape.image();
+    older.remove("archive-location");
+    for tape in [tape, Tape::of(older)] {
+        let mounted = std::mem::take(&mut *archive.objects.lock());
+        let mut node = Node::open_with(&chain, &tape, options(&archive));
+        assert!(node.archiver.as_mut().unwrap().archive_next(50).is_err());
+        assert!(archive.objects.lock().is_empty());
+        *archive.objects.lock() = mounted;
+        assert!(!run_to(&mut node, 90));
+        node.assert_whole();
+    }
+}
+
+#[test]
+fn an_earlier_copy_of_the_archive_is_noticed_and_gets_all_that_it_lacks() {
+    let chain = chain(120);
+    for is_restarted in [true, false] {
+        let (tape, archive) = (founded(&chain), Arc::<MemoryArchive>::default());
+        let mut node = Node::open_with(&chain, &tape, options(&archive));
+        node.archiver.as_mut().unwrap().take_stock().unwrap();
+        run_to(&mut node, 20);
+        let copy = archive.objects.lock().clone();
+        run_to(&mut node, 90);
+        *archive.objects.lock() = copy;
+        if is_restarted {
+            drop(node);
+            node = Node::open_with(&chain, &tape, options(&archive));
+        } else {
+            run_to(&mut node, 91);
+        }
+        let loss = node.archiver.as_mut().unwrap().take_stock().unwrap_err();
+        assert!(loss.to_string().contains("earlier copy"), "{loss}");
+        for last in 92..=120 {
+            assert!(!run_to(&mut node, last));
+            node.finish_maintenance();
+            node.mend();
+        }
+        let alone = ArchivedHistory::open(archive).unwrap();
+        let lacking = (1..=120).filter(|it| alone.ledger(*it).unwrap().is_none());
+        assert_eq!(Vec::from_iter(lacking), [0; 0]);
+    }
 }

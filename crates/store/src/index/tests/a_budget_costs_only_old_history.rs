@@ -79,7 +79,7 @@ fn balances_and_recent_history_stay_exact_and_the_rest_is_refused_through_two_fo
         let running = Running::with_budget(folder.path(), &chain, Some(1));
         forgotten = fold(&mut chain, &running, forgotten);
         drop(running);
-        let running = Running::start(folder.path(), &chain);
+        let running = Running::with_budget(folder.path(), &chain, Some(1 << 40));
         running.catch_up(&chain);
         let check = || {
             running
@@ -90,5 +90,20 @@ fn balances_and_recent_history_stay_exact_and_the_rest_is_refused_through_two_fo
             assert!(matches!(error, IndexError::IndexingGenesis), "{error}");
             std::thread::sleep(Duration::from_millis(20));
         }
+    }
+}
+
+#[test]
+fn indexes_whose_budget_is_removed_know_every_payment_again() {
+    let (mut chain, folder) = (Chain::new(1, 100), tempfile::tempdir().unwrap());
+    (0..30).for_each(|_| chain.close(20));
+    let running = Running::with_budget(folder.path(), &chain, Some(1));
+    fold(&mut chain, &running, 0);
+    drop(running);
+    let running = Running::start(folder.path(), &chain);
+    running.catch_up(&chain);
+    for (id, place) in &chain.places {
+        let found = running.index.read(&chain.tip(), |it| it.place(id));
+        assert_eq!(found.unwrap(), Some(*place));
     }
 }
