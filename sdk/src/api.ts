@@ -57,3 +57,8 @@ export function outcomeOf(answer: Answer): Outcome | undefined {
   const { id: _id, as_of: _asOf, ...rest } = answer;
   return ["confirmed", "rejected", "expired"].includes(rest.status) ? (rest as Outcome) : undefined;
 }
+
+export function isUnspentAs(reply: OutputReply, owner: string, asset: number, amount: string): boolean {
+  const held = reply.status === "unspent" ? reply.output : undefined;
+  return held?.owner === owner && held.asset === asset && held.amount === amount;
+}

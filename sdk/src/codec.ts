@@ -20,13 +20,20 @@ export function encode<T>(codec: Codec<T>, value: T): Uint8Array {
   return Uint8Array.from(out);
 }
 
-export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
+/** Also gives how many of the bytes the value took. */
+export function decodeStart<T>(codec: Codec<T>, bytes: Uint8Array): { value: T; length: number } {
   let place = 0;
   const value = codec.read((count) => {
     check(place + count <= bytes.length, "malformed", "the bytes end too soon");
-    return bytes.slice(place, (place += count));
+    // A Buffer's own `slice` would share the caller's memory.
+    return new Uint8Array(bytes.subarray(place, (place += count)));
   });
-  check(place === bytes.length, "malformed", "there are bytes left over");
+  return { value, length: place };
+}
+
+export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
+  const { value, length } = decodeStart(codec, bytes);
+  check(length === bytes.length, "malformed", "there are bytes left over");
   return value;
 }
 
@@ -124,7 +131,8 @@ export const bytes = sized(u32);
 
 export const text: Codec<string> = adapt(
   bytes,
-  (stored) => new TextDecoder().decode(stored),
+  // A leading U+FEFF is part of the text, and so of its hash.
+  (stored) => new TextDecoder("utf-8", { ignoreBOM: true }).decode(stored),
   (value) => new TextEncoder().encode(value),
 );
 

@@ -4,7 +4,9 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import { type Answer, type ApiError, type Outcome, outcomeOf } from "./api.js";
 import { Hedging } from "./hedging.js";
+import { fateByInputs, forgotten } from "./lapse.js";
 import { type Node, type Nodes, Refusal, isForGood, sleep, unavailable } from "./nodes.js";
+import { decodePayment } from "./payment.js";
 
 /** How long a node holds its reply while a payment is pending. */
 const WAIT_MS = 10_000;
@@ -18,6 +20,8 @@ interface Parcel {
   reject(error: unknown): void;
   /** By URL, the nodes that refuse even to look at it. */
   refusals: Map<string, unknown>;
+  /** The URLs of the nodes that have called it `unknown`. */
+  unknownAt: Set<string>;
 }
 
 export class Courier {
@@ -30,7 +34,7 @@ export class Courier {
   /** Sends the same bytes to one node after another until one gives a final answer, however long that takes. */
   deliver(bytes: Uint8Array): Promise<Outcome> {
     return new Promise((resolve, reject) => {
-      this.#queue.push({ bytes, resolve, reject, refusals: new Map() });
+      this.#queue.push({ bytes, resolve, reject, refusals: new Map(), unknownAt: new Set() });
       if (!this.#isSending) void this.#drain();
     });
   }
@@ -59,8 +63,8 @@ export class Courier {
   async #attempt(node: Node, open: Set<Parcel>, isRetry: boolean): Promise<void> {
     if (open.size === 0) return;
     const error = await this.#offer(node, open, isRetry).catch((error: unknown) => error);
-    if (error instanceof Refusal && error.code === "too_large" && open.size > 1) {
-      // A token may allow fewer payments at once.
+    if (error instanceof Refusal && ["too_large", "malformed_payment"].includes(error.code) && open.size > 1) {
+      // A token may allow fewer payments at once, and one malformed payment must not fail those beside it.
       const half = [...open].slice(open.size / 2);
       half.forEach((parcel) => open.delete(parcel));
       this.#dispatch(half);
@@ -69,7 +73,14 @@ export class Courier {
     }
     const nodeCount = this.nodes.round().length;
     for (const parcel of open) {
-      if (parcel.refusals.size === nodeCount && open.delete(parcel)) parcel.reject(unavailable(parcel.refusals));
+      const { bytes, refusals, unknownAt } = parcel;
+      if (!refusals.has(node.url) && !unknownAt.has(node.url)) continue;
+      const fate = await fateByInputs(node, decodePayment(bytes)).catch(() => "open");
+      if (fate === "expired" && open.delete(parcel)) parcel.resolve({ status: "expired" });
+      if (fate === "all_spent" && unknownAt.has(node.url)) refusals.set(node.url, forgotten());
+      if (refusals.size === nodeCount && open.delete(parcel)) {
+        parcel.reject(unknownAt.size > 0 ? forgotten() : unavailable(refusals));
+      }
     }
     if (open.size > 0) throw error ?? new Error("no final answer yet");
   }
@@ -86,6 +97,8 @@ export class Courier {
           parcel.resolve(outcome);
         } else if (error && !error.retry) {
           parcel?.refusals.set(node.url, new Refusal(error));
+        } else if (answer?.status === "unknown") {
+          parcel?.unknownAt.add(node.url);
         }
       }
     };

@@ -12,6 +12,8 @@ export type ErrorKind =
   | "unproved"
   /** No node gave a usable reply. From `pay`, call again with the same idempotency key. */
   | "unavailable"
+  /** The payment can no longer be applied, and no listed node remembers whether it was. List one that indexes all history. */
+  | "forgotten"
   /** The journal is damaged, or in use by another wallet. */
   | "journal"
   /** The key has made payments that the journal lacks. See `Wallet.resume`. */

@@ -6,16 +6,30 @@
 import { hex } from "@scure/base";
 import type { Account } from "./account.js";
 import type { Hex } from "./codec.js";
-import { check } from "./error.js";
+import { TrellisError, check } from "./error.js";
 import { keyOf, verifies } from "./keys.js";
 import type { Network } from "./network.js";
-import { type Order, describe, outputsOf } from "./order.js";
-import { type Payment, encodePayment } from "./payment.js";
+import { type Terms, describe } from "./order.js";
+import { type Payment, checkLength, decodePayment, encodePayment } from "./payment.js";
 
 /** How to reach the other party's wallet: its methods of the same names, with the key and orders that were agreed. */
 export interface Counterparty {
   offer(draft: Uint8Array): Promise<Uint8Array>;
   countersign(signed: Uint8Array): Promise<unknown>;
+}
+
+/** Gives up at about the leg's expiry. Nothing is signed yet, so its outputs can then be used again. */
+export async function askForOffer(counterparty: Counterparty, leg: Payment, network: Network): Promise<Payment> {
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const expiry = new Promise<never>((_, reject) => {
+    const silent = new TrellisError("unavailable", "the other party made no offer before the draft's expiry");
+    timer = setTimeout(reject, network.genesis.charter.max_lifetime_ms / 2, silent);
+  });
+  try {
+    return decodePayment(await Promise.race([counterparty.offer(encodePayment(leg)), expiry]));
+  } finally {
+    clearTimeout(timer);
+  }
 }
 
 /** With a bad signature on it, a payment would never get a final answer. */
@@ -31,7 +45,7 @@ export function joinLegs(first: Payment, second: Payment, network: Network): Pay
   check(first.expiryMs <= latestMs, "unfair", "the draft's expiry would tie this wallet's money up for too long");
   check(first.signers.length === 1, "unfair", "the other party's side must have one signer");
   const inputs = [...first.inputs, ...second.inputs];
-  return {
+  const whole: Payment = {
     ...first,
     inputs,
     outputs: [...first.outputs, ...second.outputs],
@@ -43,6 +57,14 @@ export function joinLegs(first: Payment, second: Payment, network: Network): Pay
     keySets: [...(first.keySets ?? []), ...(second.keySets ?? [])],
     signatures: [],
   };
+  checkLength(whole);
+  return whole;
+}
+
+/** A payment has one reference, which the first leg sets. A wallet finds its orders by it after a restore. */
+export function checkReference(draft: Payment, { reference }: Terms): void {
+  const agrees = reference.length === 0 || hex.encode(reference) === hex.encode(draft.reference);
+  check(agrees, "unfair", "the draft's reference is not that of this wallet's order");
 }
 
 /** What was added to `own` to make `whole`. */
@@ -70,7 +92,7 @@ export async function checkLeg(
   owner: string,
   accounts: Account[],
   leg: Payment,
-  wants: Order,
+  wants: Terms,
 ): Promise<void> {
   check(leg.supplyChanges.length === 0, "unfair", "the other party's side issues or redeems money");
   check(!leg.accountAction, "unfair", "the other party's side is an action of a settlement account");
@@ -80,7 +102,7 @@ export async function checkLeg(
   const isJoint = leg.keySets?.some(({ keys }) => keys.some((key) => signers.includes(key)));
   check(!isJoint, "unfair", "the other party's side spends from a joint address");
   const offered = leg.outputs.map(describe);
-  for (const wanted of outputsOf(wants).map(describe)) {
+  for (const wanted of wants.outputs.map(describe)) {
     check(offered.includes(wanted), "unfair", `the other party's side does not pay ${wanted}`);
     offered.splice(offered.indexOf(wanted), 1);
   }

@@ -9,7 +9,7 @@
 // go without the baton, if they expire by the lease's end. The journal holds that time before the leader is sent, so any copy
 // that could lack followers either lacks their leader too, or knows how long to wait for them.
 
-import type { Outcome } from "./api.js";
+import { type Outcome, isUnspentAs } from "./api.js";
 import { JournalBehind } from "./error.js";
 import type { Also, Findings, History } from "./history.js";
 import type { Network } from "./network.js";
@@ -86,7 +86,7 @@ export class Guard {
 
   /** These are in an exchange. */
   lend(coins: Coin[]): void {
-    if (this.#isAmong(coins)) this.#lent = this.#baton.coin?.number;
+    if (this.isAmong(coins)) this.#lent = this.#baton.coin?.number;
   }
 
   /**
@@ -94,7 +94,7 @@ export class Guard {
    * been carried out by one of the payments that it lacks.
    */
   async admit(coins: Coin[], change: Coin[], outcome: Outcome): Promise<void> {
-    const isLeader = this.#isAmong(coins);
+    const isLeader = this.isAmong(coins);
     if (outcome.status !== "confirmed") {
       await this.#check();
       if (isLeader) await this.#takeBack(outcome);
@@ -115,14 +115,12 @@ export class Guard {
     if (rejection?.reason === "spent_input" && rejection.input === coin.number) throw new JournalBehind([]);
     const reply = await this.network.output(coin.number);
     if (reply.status === "spent") throw new JournalBehind([]);
-    const held = reply.status === "unspent" ? reply.output : undefined;
-    if (held?.owner !== this.owner || held.asset !== this.asset || held.amount !== coin.amount)
-      await this.disown([coin]);
+    if (!isUnspentAs(reply, this.owner, this.asset, coin.amount)) await this.disown([coin]);
   }
 
   /** A node has made up one of these. */
   async disown(coins: { number: number }[]): Promise<void> {
-    if (!this.#isAmong(coins)) return;
+    if (!this.isAmong(coins)) return;
     this.#baton.coin = undefined;
     await this.standing.save();
   }
@@ -135,7 +133,8 @@ export class Guard {
     await this.standing.save();
   }
 
-  #isAmong(coins: { number: number }[]): boolean {
+  /** Whether the baton is one of these. */
+  isAmong(coins: { number: number }[]): boolean {
     return coins.some(({ number }) => number === this.#baton.coin?.number);
   }
 

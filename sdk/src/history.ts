@@ -1,13 +1,14 @@
 // Looking in a key's history for payments that its journal lacks.
 
 import { base64 } from "@scure/base";
-import type { HistoryEntry, OutputInfo, Tip } from "./api.js";
+import { type HistoryEntry, type OutputInfo, type OutputReply, type Tip, isUnspentAs } from "./api.js";
 import type { Hex } from "./codec.js";
 import { check } from "./error.js";
 import type { Journal, PaymentRecord } from "./journal.js";
 import type { Network } from "./network.js";
 import { type Node, Refusal } from "./nodes.js";
 import { decodePayment, paymentId } from "./payment.js";
+import type { Baton } from "./standing.js";
 
 /** Most checks find a payment or two since the last. */
 const FIRST_PAGE = 16;
@@ -19,6 +20,8 @@ export interface Also {
   closedAfterMs?: number;
   /** It is to list the oldest unspent outputs of this asset. */
   oldestOf?: number | undefined;
+  /** It is to say which of these are gone. They are by asset. */
+  batons?: Record<number, Baton>;
 }
 
 export interface Findings {
@@ -26,6 +29,8 @@ export interface Findings {
   /** Payments that spent the key's money and are not in the journal: the newest, and at most a page of them. */
   unrecorded: Hex[];
   oldest: OutputInfo[];
+  /** The batons that are spent, or that a node had made up. */
+  goneBatons: Baton["coin"][];
   /**
    * The journal has never been checked, the key's money is older than all that the node remembers, and it has not paid since.
    * So nothing tells a cleared journal from that of a key which has never paid.
@@ -62,7 +67,7 @@ export class History {
    * Reads back to the ledger `checked`, so each stranger's dust is read once. It makes do with what a node remembers, unless
    * that leaves it blind and another node has the rest.
    */
-  async examine(checked: number, { closedAfterMs, oldestOf }: Also = {}): Promise<Findings> {
+  async examine(checked: number, { closedAfterMs, oldestOf, batons = {} }: Also = {}): Promise<Findings> {
     const base = `/v1/addresses/${this.owner}`;
     const read = async (node: Node, mayBeShort: boolean) => {
       if (closedAfterMs) {
@@ -70,20 +75,32 @@ export class History {
       }
       const listing = `${base}/outputs?asset=${oldestOf}&limit=${PAGE}`;
       const oldest = oldestOf === undefined ? [] : (await node.get<{ outputs: OutputInfo[] }>(listing)).outputs;
+      const goneBatons = await this.#goneAmong(node, batons);
       const found = await this.#read(node, checked).catch(async (error) => {
         if (!mayBeShort || !isForgotten(error)) throw error;
         // A node that keeps no indexes at all refuses this too.
         return this.#read(node, checked, await node.get<Held>(`${base}/balances`));
       });
       check(Number.isSafeInteger(found.asOf), "unproved", "its history names no ledger");
-      return { ...found, oldest };
+      return { ...found, oldest, goneBatons };
     };
     const found = await this.network.nodes.ask((node) => read(node, true));
     return found.isBlind ? this.network.nodes.ask((node) => read(node, false)).catch(() => found) : found;
   }
 
+  async #goneAmong(node: Node, batons: Record<number, Baton>): Promise<Baton["coin"][]> {
+    const gone = [];
+    for (const [asset, { coin }] of Object.entries(batons)) {
+      if (!coin) continue;
+      const reply = await node.get<OutputReply>(`/v1/outputs/${coin.number}`);
+      // A node that does not have it yet may lag.
+      if (reply.status !== "not_yet" && !isUnspentAs(reply, this.owner, Number(asset), coin.amount)) gone.push(coin);
+    }
+    return gone;
+  }
+
   /** Given what the key `held` just before, it stops where the node's memory does. */
-  async #read(node: Node, checked: number, held?: Held): Promise<Omit<Findings, "oldest">> {
+  async #read(node: Node, checked: number, held?: Held): Promise<Omit<Findings, "oldest" | "goneBatons">> {
     const isNew = (entry: HistoryEntry) => entry.ledger > checked;
     // What the entries so far leave unexplained.
     const older = new Map(held?.balances.map(({ asset, amount }) => [asset, BigInt(amount)]));

@@ -7,7 +7,7 @@ import { encode, hash } from "./codec.js";
 import { check } from "./error.js";
 import { type Key, addressOf, checkNeedsSecret, keyOf } from "./keys.js";
 import type { Network } from "./network.js";
-import { type Order, outputsOf, referenceOf } from "./order.js";
+import { type Order, termsOf } from "./order.js";
 import { MAX_PARTS, type Payment, signPayment } from "./payment.js";
 import { type KeySet, keySet } from "./rulebook.js";
 
@@ -39,9 +39,10 @@ export function jointAddress(set: KeySet): string {
  * `network.send` delivers it. Keep the signed bytes until they have a final answer, and draft no replacement before then.
  */
 export async function draftJoint(network: Network, from: KeySet, signers: string[], order: Order): Promise<Payment> {
+  [from, signers] = [structuredClone(from), [...signers]];
   const isMet = from.keys.filter((key) => signers.map(keyOf).includes(key)).length >= from.need;
   check(isMet, "malformed", `the signers must include ${from.need} of the joint address's keys`);
-  const [owner, outputs, { asset }] = [jointAddress(from), outputsOf(order), order];
+  const [owner, { asset, outputs, reference }] = [jointAddress(from), termsOf(order)];
   for (const { owner } of outputs) checkNeedsSecret(owner);
   const { as_of } = await network.tip();
   const least = BigInt((await network.updateRulebook()).junk.min_amounts[asset] || 1);
@@ -75,7 +76,7 @@ export async function draftJoint(network: Network, from: KeySet, signers: string
     supplyChanges: [],
     signers: signers.map((signer) => addressOf(keyOf(signer))),
     spans: signers.length === 1 ? [] : signers.map(spanOf),
-    reference: referenceOf(order),
+    reference,
     keySets: [from, uniqueKeySet()],
     signatures: [],
   };
@@ -88,6 +89,7 @@ export async function draftJoint(network: Network, from: KeySet, signers: string
  */
 export async function signJoint(network: Network, draft: Payment, key: Key, from: KeySet): Promise<Payment> {
   check(from, "malformed", "name the key set that you mean to spend from, as signJoint's last argument");
+  [draft, from] = structuredClone([draft, from] as const);
   const needsIssuer = draft.supplyChanges.length > 0 || (draft.freezes ?? []).length > 0;
   check(!needsIssuer, "unfair", "the draft does more than pay: it issues, redeems, freezes or thaws");
   for (const input of draft.inputs) {

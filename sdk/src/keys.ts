@@ -46,7 +46,7 @@ export class Key {
 
   /** `seed` is 32 secret bytes, as they are or in hexadecimal. */
   constructor(seed: Uint8Array | Hex) {
-    this.#seed = typeof seed === "string" ? hex.decode(seed) : seed.slice();
+    this.#seed = typeof seed === "string" ? hex.decode(seed) : Uint8Array.from(seed);
     this.address = addressOf(hex.encode(ed25519.getPublicKey(this.#seed)));
   }
 

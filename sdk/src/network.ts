@@ -5,6 +5,7 @@ import { type Hex, hash } from "./codec.js";
 import { Courier } from "./courier.js";
 import { check } from "./error.js";
 import { type Genesis, decodeGenesis, firstRulebook } from "./genesis.js";
+import { fateByInputs, forgotten } from "./lapse.js";
 import { type Node, Nodes, sleep } from "./nodes.js";
 import { Origins } from "./origins.js";
 import { type Payment, encodePayment } from "./payment.js";
@@ -58,7 +59,7 @@ export class Network {
 
   static async connect(options: NetworkOptions): Promise<Network> {
     const { network, nodes: urls, firm, token, mapStore, restarts, lastLedgers } = options;
-    const nodes = new Nodes(urls, token, lastLedgers);
+    const nodes = new Nodes(urls, { network, token }, lastLedgers);
     const genesis = await nodes.ask(async (node) => {
       const bytes = new Uint8Array(await node.request("/v1/genesis", (reply) => reply.arrayBuffer()));
       check(hash("genesis", bytes) === network, "unproved", "it belongs to another network");
@@ -195,7 +196,8 @@ export class Network {
   }
 
   /** Checks a receipt that someone else supplied, under today's trust map. Throws if it proves nothing. */
-  async verify(receipt: Receipt): Promise<Proved> {
+  async verify(given: Receipt): Promise<Proved> {
+    const receipt = structuredClone(given);
     try {
       await this.nodes.ask((node) => this.#updateMap(node));
       return this.verifier.verify(receipt);
@@ -252,24 +254,22 @@ export class Network {
     return isFarAfter(Date.now()) && isFarAfter((await this.tip()).close_time_ms);
   }
 
-  /**
-   * The fate of a payment that someone else may or may not send. If a ledger has closed after its expiry and `input`
-   * is unspent even then, it was never applied.
-   */
-  async watch(id: Hex, expiryMs: number, input: number): Promise<Outcome> {
-    for (;;) {
+  /** The fate of a payment that someone else may or may not send. */
+  async watch(id: Hex, payment: Payment): Promise<Outcome> {
+    const forgottenAt = new Set<string>();
+    const look = async (node: Node): Promise<Outcome | undefined> => {
+      const fate = await fateByInputs(node, payment);
+      const answer = await node.get<Answer>(`/v1/payments/${id}`);
+      if (fate === "all_spent" && answer.status === "unknown") forgottenAt.add(node.url);
+      return outcomeOf(answer) ?? (fate === "expired" ? { status: "expired" } : undefined);
+    };
+    while (forgottenAt.size < this.nodes.round().length) {
       for (const node of this.nodes.round()) {
-        const look = async (): Promise<Outcome | undefined> => {
-          const outcome = outcomeOf(await node.get<Answer>(`/v1/payments/${id}`));
-          if (outcome || (await node.get<Tip>("/v1/network")).close_time_ms <= expiryMs) return outcome;
-          return (await node.get<OutputReply>(`/v1/outputs/${input}`)).status === "unspent"
-            ? { status: "expired" }
-            : undefined;
-        };
-        const outcome = await look().catch(() => undefined);
+        const outcome = await look(node).catch(() => undefined);
         if (outcome) return outcome;
         await sleep(POLL_MS);
       }
     }
+    throw forgotten();
   }
 }

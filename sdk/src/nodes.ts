@@ -37,10 +37,17 @@ interface Seen {
   ledger: number;
 }
 
+/** What all of a connection's requests share. */
+interface Access {
+  /** The hash of the genesis. A reply that names another counts as a failure of its node. */
+  network?: string;
+  token?: string | undefined;
+}
+
 export class Node {
   constructor(
     readonly url: string,
-    private readonly token: string | undefined,
+    private readonly access: Access = {},
     private readonly ended: AbortSignal[],
     readonly seen: Seen = { ledger: 0 },
   ) {}
@@ -52,7 +59,7 @@ export class Node {
 
   /** The same node, with requests that also end when `signal` aborts. */
   until(signal: AbortSignal): Node {
-    return new Node(this.url, this.token, [...this.ended, signal], this.seen);
+    return new Node(this.url, this.access, [...this.ended, signal], this.seen);
   }
 
   async get<T>(path: string): Promise<T> {
@@ -66,8 +73,9 @@ export class Node {
     body?: Uint8Array<ArrayBuffer>,
     waitMs = 0,
   ): Promise<T> {
+    const { network, token } = this.access;
     const headers = {
-      ...(this.token && { authorization: `Bearer ${this.token}` }),
+      ...(token && { authorization: `Bearer ${token}` }),
       ...(this.seen.ledger > 0 && { "trellis-min-ledger": `${this.seen.ledger}` }),
       ...(body && { "content-type": "application/octet-stream" }),
     };
@@ -77,6 +85,10 @@ export class Node {
       const signal = AbortSignal.any([giveUp.signal, ...this.ended]);
       const url = this.url.replace(/\/$/, "") + path;
       const raw = await fetch(url, { method: body ? "POST" : "GET", headers, body, signal });
+      if (network && (raw.headers.get("trellis-network") ?? network) !== network) {
+        giveUp.abort();
+        throw new Refusal({ code: "wrong_network", retry: false, message: "it belongs to another network" });
+      }
       this.noteLedger(Number(raw.headers.get("trellis-tip")));
       const reply = bounded(raw);
       if (reply.ok) return await read(reply);
@@ -104,9 +116,9 @@ export class Nodes {
   readonly #reads = new Hedging();
   #nodes: Node[];
 
-  constructor(urls: string[], token?: string, lastLedgers: Record<string, number> = {}) {
+  constructor(urls: string[], access: Access, lastLedgers: Record<string, number> = {}) {
     check(urls.length > 0, "malformed", "a wallet needs the URL of at least one node");
-    this.#nodes = [...new Set(urls)].map((url) => new Node(url, token, [this.#closing.signal]));
+    this.#nodes = [...new Set(urls)].map((url) => new Node(url, access, [this.#closing.signal]));
     for (const node of this.#nodes) node.noteLedger(lastLedgers[node.url]);
   }
 

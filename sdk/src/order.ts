@@ -15,26 +15,38 @@ export interface Order {
   reference?: string;
 }
 
-export function outputsOf({ asset, payees }: Order): Output[] {
-  check(payees.length > 0 && payees.length < MAX_PARTS, "malformed", "an order has 1 to 254 payees");
-  const outputs = payees.map(({ address, amount }) => ({ owner: addressOf(keyOf(address)), asset, amount }));
-  const isInRange = outputs.every(({ amount }) => amount > 0n) && sum(outputs) < 2n ** 64n;
-  check(isInRange, "malformed", "every amount must be above zero, and their total below 2^64");
-  return outputs;
+/**
+ * An order as it stood when it was given. A caller may change its own object while the wallet waits, so each public method
+ * makes one of these before its first `await`, and passes on nothing else.
+ */
+export interface Terms {
+  readonly asset: number;
+  readonly outputs: Output[];
+  readonly reference: Uint8Array;
 }
 
-export function referenceOf(order: Order): Uint8Array {
-  const bytes = new TextEncoder().encode(order.reference);
+export function termsOf({ asset, payees, reference }: Order): Terms {
+  checkAsset(asset);
+  check(payees.length > 0 && payees.length < MAX_PARTS, "malformed", "an order has 1 to 254 payees");
+  const outputs = payees.map(({ address, amount }) => ({ owner: addressOf(keyOf(address)), asset, amount }));
+  const isInRange =
+    outputs.every(({ amount }) => typeof amount === "bigint" && amount > 0n) && sum(outputs) < 2n ** 64n;
+  check(isInRange, "malformed", "every amount must be a bigint above zero, and their total below 2^64");
+  const bytes = new TextEncoder().encode(reference ?? "");
   check(bytes.length <= MAX_REFERENCE_BYTES, "malformed", `a reference has at most ${MAX_REFERENCE_BYTES} bytes`);
-  return bytes;
+  return { asset, outputs, reference: bytes };
+}
+
+export function checkAsset(asset: number): void {
+  check(Number.isInteger(asset), "malformed", "an asset is named by its number, which `Network.asset` gives");
 }
 
 export function describe({ owner, asset, amount }: Output): string {
   return `${amount} of asset ${asset} to ${owner}`;
 }
 
-/** Equal for equal requests. Making it checks the orders. */
-export function fingerprint(context: string[], orders: Order[]): Hex {
-  const parts = orders.map((order) => [outputsOf(order).map(describe), [...referenceOf(order)]]);
+/** Equal for equal requests. */
+export function fingerprint(context: string[], orders: Terms[]): Hex {
+  const parts = orders.map(({ outputs, reference }) => [outputs.map(describe), [...reference]]);
   return hash("sdk-request", new TextEncoder().encode(JSON.stringify([context, parts])));
 }

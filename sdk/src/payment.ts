@@ -74,6 +74,7 @@ export const MAX_PARTS = 255;
 export const MAX_REFERENCE_BYTES = 64;
 
 const [PLAIN_FORMAT, JOINT_FORMAT, FREEZE_FORMAT, ACCOUNT_FORMAT] = [1, 2, 3, 4];
+const MAX_EXTENSION_BYTES = 1_792;
 const UNSIGNED = "00".repeat(64);
 export const address = adapt(hex32, addressOf, keyOf);
 export const output = struct({ owner: address, asset: u16, amount });
@@ -174,6 +175,13 @@ export function encodePayment(payment: Payment): Uint8Array {
   return encode(whole, payment);
 }
 
+/** Refuses a payment that no node would read. */
+export function checkLength(payment: Payment): void {
+  const lists = extensions.get(formatOf(payment));
+  const length = lists ? decode(extensionBytes, encode(lists, payment)).length : 0;
+  check(length <= MAX_EXTENSION_BYTES, "malformed", `key sets and freezes take at most ${MAX_EXTENSION_BYTES} bytes`);
+}
+
 export function decodePayment(bytes: Uint8Array): Payment {
   return decode(whole, bytes);
 }
@@ -201,6 +209,7 @@ export function signPayment(network: Hex, payment: Payment, key: Key, inputs: re
   check(Array.isArray(inputs), "malformed", "name the outputs that you mean to spend, as signPayment's last argument");
   check(!payment.accountAction, "unfair", "the draft is an action of a settlement account, and no plain payment");
   check(payment.signers.includes(key.address), "malformed", `${key.address} is not among the payment's signers`);
+  checkLength(payment);
   const unnamed = inputsOf(payment, key.address).filter((input) => !inputs.includes(input));
   check(unnamed.length === 0, "unfair", `the signature would also be for output ${unnamed.join(", ")}`);
   const signature = key.sign(paymentId(network, payment));

@@ -1,13 +1,15 @@
 // Headers, seals and receipts: docs/protocol.md, sections 6 and 7. Nothing here talks to a node.
 
-import { base64, hex } from "@scure/base";
+import { base64 } from "@scure/base";
 import { type Meaning, meaningOf } from "./action.js";
 import { type Hex, type Value, decode, encode, hash, hex32, struct, u32, u64 } from "./codec.js";
 import { type Votes, isOverlap, votersOf } from "./commit.js";
 import { check } from "./error.js";
 import { type Genesis, networkOf } from "./genesis.js";
 import { verifies } from "./keys.js";
+import { followPath } from "./merkle.js";
 import { type Payment, decodePayment, paymentId } from "./payment.js";
+import { type RecordProof, checkRecord } from "./record.js";
 import { type Rulebook, canonical, rulebookHash } from "./rulebook.js";
 import {
   type Edit,
@@ -82,7 +84,11 @@ export interface Receipt extends Sealed {
   maps?: SealedMap[];
   /** The headers that follow the receipt's, if that has too few seals of its own. The seals are then on the last of these. */
   later?: Header[];
+  /** A gateway's receipt has the firm's record of the payment. */
+  record?: RecordProof;
 }
+
+const RECEIPT_FIELDS = ["payment", "first_output", "index", "path", "header", "seals", "maps", "later", "record"];
 
 export function headerHash(fields: Header): Hex {
   return hash("header", encode(header, fields));
@@ -90,19 +96,6 @@ export function headerHash(fields: Header): Hex {
 
 export function sealDigest(network: Hex, fields: Header): Hex {
   return hash("seal", encode(sealed, { network, sequence: fields.sequence, header: headerHash(fields) }));
-}
-
-/** The root that `path` leads to from leaf `index` of `count`, unless it has the wrong shape. */
-export function followPath(start: Hex, index: number, count: number, path: Hex[]): Hex | undefined {
-  if (!Number.isInteger(index) || index < 0 || index >= count) return undefined;
-  let [current, used] = [start, 0];
-  for (; count > 1; index = Math.floor(index / 2), count = Math.ceil(count / 2)) {
-    if (index % 2 === 0 && index + 1 === count) continue;
-    const partner = path[used++];
-    if (partner?.length !== 64) return undefined;
-    current = hash("merkle-node", hex.decode(index % 2 === 1 ? partner + current : current + partner));
-  }
-  return used === path.length ? current : undefined;
 }
 
 export type Proved = { id: Hex; ledger: number; payment: Payment } & Meaning;
@@ -156,6 +149,8 @@ export class Verifier {
 
   /** Moves on through those of the receipt's maps that are newer, and checks it under the newest. Throws if it fails. */
   verify(receipt: Receipt): Proved {
+    const stray = Object.keys(receipt).find((name) => !RECEIPT_FIELDS.includes(name));
+    check(stray === undefined, "unproved", `nothing proves its field "${stray}"`);
     const payment = decodePayment(base64.decode(receipt.payment));
     const id = paymentId(this.#network, payment);
     const start = hash("merkle-leaf", encode(leaf, { id, firstOutput: receipt.first_output }));
@@ -169,7 +164,9 @@ export class Verifier {
       "unproved",
       `its seals are not a quorum for ${this.firm} under the trust map in hand; if keys have changed, fetch it again`,
     );
-    return { id, ledger: receipt.header.sequence, payment, ...meaningOf(payment) };
+    const meaning = meaningOf(payment);
+    if (receipt.record) checkRecord(receipt.record, meaning, receipt.header.close_time_ms);
+    return { id, ledger: receipt.header.sequence, payment, ...meaning };
   }
 
   /** The rulebook, if the network really had it at the header's ledger. Throws otherwise. */

@@ -9,15 +9,23 @@ import { Account } from "./account.js";
 import { sum } from "./amount.js";
 import type { Outcome } from "./api.js";
 import type { Hex } from "./codec.js";
-import { check } from "./error.js";
-import { type Counterparty, checkLeg, checkSignedByOthers, joinLegs, otherLeg } from "./exchange.js";
+import { JournalBehind, TrellisError, check } from "./error.js";
+import {
+  type Counterparty,
+  askForOffer,
+  checkLeg,
+  checkReference,
+  checkSignedByOthers,
+  joinLegs,
+  otherLeg,
+} from "./exchange.js";
 import { History } from "./history.js";
 import { uniqueKeySet } from "./joint.js";
 import type { Journal, PaymentRecord } from "./journal.js";
 import { type Key, addressOf, checkNeedsSecret, keyOf } from "./keys.js";
 import type { Network } from "./network.js";
 import { type Draft, Offers } from "./offers.js";
-import { type Order, fingerprint, outputsOf, referenceOf } from "./order.js";
+import { type Order, type Terms, checkAsset, fingerprint, termsOf } from "./order.js";
 import {
   MAX_PARTS,
   type Freeze,
@@ -85,8 +93,9 @@ export class Wallet {
    * with that key. It waits out a stalled network. Ask for many at once, and they go into the same ledgers.
    */
   async pay(idempotencyKey: string, order: Order): Promise<Paid> {
-    return this.#once(idempotencyKey, "pay", [order], async (request) =>
-      this.#sign(request, await this.#draft(request, order, MAX_PARTS, async (leg) => leg), false),
+    const terms = termsOf(order);
+    return this.#once(idempotencyKey, "pay", [terms], async (request) =>
+      this.#sign(request, await this.#draft(request, terms, MAX_PARTS, async (leg) => leg), false),
     ).paid;
   }
 
@@ -96,9 +105,11 @@ export class Wallet {
    */
   async resume(): Promise<Hex[]> {
     await this.network.tip();
-    const { asOf, unrecorded } = await this.#history.examine(this.standing.checked);
+    const { checked, batons } = this.standing;
+    const { asOf, unrecorded, goneBatons } = await this.#history.examine(checked, { batons });
     this.standing.checked = asOf;
-    for (const baton of Object.values(this.standing.batons)) baton.coin = undefined;
+    // An unspent baton stays: a payment that the journal lacks may be on its way with it.
+    for (const baton of Object.values(batons)) if (goneBatons.includes(baton.coin)) baton.coin = undefined;
     this.#accounts.forEach((account) => account.doubt());
     await this.standing.save();
     return unrecorded;
@@ -109,6 +120,7 @@ export class Wallet {
    * spends some of this wallet's own outputs of the asset and gives them back. Its key works as in `pay`.
    */
   async freeze(idempotencyKey: string, { asset, owner, frozen }: Freeze): Promise<Paid> {
+    checkAsset(asset);
     const freezes = [{ asset, owner: addressOf(keyOf(owner)), frozen }];
     return this.#once(idempotencyKey, JSON.stringify(freezes), [], async (request) => {
       const { assets } = await this.network.updateRulebook();
@@ -116,13 +128,8 @@ export class Wallet {
       const isIssuer = rules?.freezable && rules.issuer.need === 1 && rules.issuer.keys.includes(own);
       check(isIssuer, "malformed", "only the issuer of a freezable asset can freeze it");
       check(keyOf(owner) !== own, "malformed", "an issuer that froze itself would have no output to spend on the thaw");
-      const draft = await this.#draft(
-        request,
-        { asset, payees: [] },
-        MAX_PARTS,
-        async (leg) => ({ ...leg, freezes }),
-        [],
-      );
+      const nothing = { asset, outputs: [], reference: new Uint8Array() };
+      const draft = await this.#draft(request, nothing, MAX_PARTS, async (leg) => ({ ...leg, freezes }));
       return this.#sign(request, draft, false);
     }).paid;
   }
@@ -132,10 +139,14 @@ export class Wallet {
    * reserved until the payment's expiry if the other never signs. After an error, call it again with the same key.
    */
   async exchange(idempotencyKey: string, gives: Order, wants: Order, counterparty: Counterparty): Promise<Paid> {
+    return this.#exchange(idempotencyKey, termsOf(gives), termsOf(wants), counterparty);
+  }
+
+  async #exchange(idempotencyKey: string, gives: Terms, wants: Terms, counterparty: Counterparty): Promise<Paid> {
     const complete = async (leg: Payment, coins: Coin[]) => {
       this.#account(gives.asset).lend(coins);
       await this.#account(gives.asset).prove(coins);
-      const whole = decodePayment(await counterparty.offer(encodePayment(leg)));
+      const whole = await askForOffer(counterparty, leg, this.network);
       await checkLeg(this.network, this.address, this.#accounts, otherLeg(whole, leg), wants);
       return whole;
     };
@@ -153,7 +164,11 @@ export class Wallet {
    * outputs aside for only a few seconds. A later offer under the same key replaces this one.
    */
   async offer(idempotencyKey: string, draft: Uint8Array, gives: Order, wants: Order): Promise<Uint8Array> {
-    const theirs = decodePayment(draft);
+    return this.#offer(idempotencyKey, decodePayment(draft), termsOf(gives), termsOf(wants));
+  }
+
+  async #offer(idempotencyKey: string, theirs: Payment, gives: Terms, wants: Terms): Promise<Uint8Array> {
+    for (const terms of [gives, wants]) checkReference(theirs, terms);
     await checkLeg(this.network, this.address, this.#accounts, theirs, wants);
     this.#offers.withdraw(idempotencyKey);
     const request = fingerprint([this.network.id, this.address, "offer"], [gives, wants]);
@@ -205,11 +220,20 @@ export class Wallet {
   /** Sees the abandoned payments in `asset` through, since they tie up outputs. Says whether there were any. */
   async #resumeAll(asset: number): Promise<boolean> {
     const abandoned = [...this.#abandoned].filter(([name, it]) => it.asset === asset && !this.#sending.has(name));
-    await Promise.all(abandoned.map(([name, record]) => this.#resume(name, record).paid));
-    return abandoned.length > 0;
+    const hasEnded = async ([name, record]: [string, PaymentRecord]) => {
+      try {
+        return Boolean(await this.#resume(name, record).paid);
+      } catch (error) {
+        if (!(error instanceof TrellisError && error.kind === "forgotten")) throw error;
+        // Its inputs are spent, so it ties up nothing. But a payment that the journal lacks may be what spent the baton.
+        if (this.#account(asset).guard.isAmong(record.coins)) throw new JournalBehind([]);
+        return false;
+      }
+    };
+    return (await Promise.all(abandoned.map(hasEnded))).includes(true);
   }
 
-  #once(idempotencyKey: string, verb: string, orders: Order[], sign: (request: Hex) => Promise<Signed>): Sending {
+  #once(idempotencyKey: string, verb: string, orders: Terms[], sign: (request: Hex) => Promise<Signed>): Sending {
     check(idempotencyKey.length > 0, "malformed", "the idempotency key is empty");
     const [name, request] = [`order/${idempotencyKey}`, fingerprint([this.network.id, this.address, verb], orders)];
     const checkSame = (earlier: Hex) =>
@@ -253,7 +277,7 @@ export class Wallet {
       try {
         await recorded;
         const outcome = await (record.isHalfSigned
-          ? this.network.watch(id, payment.expiryMs, record.coins[0]!.number)
+          ? this.network.watch(id, payment)
           : this.network.courier.deliver(bytes));
         await Promise.all([
           outcome.status === "confirmed" &&
@@ -299,25 +323,29 @@ export class Wallet {
 
   #sign(request: Hex, { payment, account, reservation }: Draft, isHalfSigned: boolean): Signed {
     const inputs = reservation.coins.map(({ number }) => number);
-    const bytes = base64.encode(encodePayment(signPayment(this.network.id, payment, this.key, inputs)));
     const coins = reservation.coins.map(({ number, amount }) => ({ number, amount: `${amount}` }));
-    return { record: { request, payment: bytes, asset: account.asset, coins, isHalfSigned }, reservation };
+    try {
+      const bytes = base64.encode(encodePayment(signPayment(this.network.id, payment, this.key, inputs)));
+      return { record: { request, payment: bytes, asset: account.asset, coins, isHalfSigned }, reservation };
+    } catch (error) {
+      account.release(reservation);
+      throw error;
+    }
   }
 
-  /** Reserves outputs for `order`, and lets `complete` make a whole payment of that leg. */
+  /** Reserves outputs for an order, and lets `complete` make a whole payment of that leg. */
   async #draft(
     request: Hex,
-    order: Order,
+    { asset, outputs, reference }: Terms,
     maxParts: number,
     complete: (leg: Payment, coins: Coin[]) => Promise<Payment>,
-    outputs = outputsOf(order),
   ): Promise<Draft> {
     for (const { owner } of outputs) checkNeedsSecret(owner);
-    if (!this.network.rulebook.assets[order.asset]) {
+    if (!this.network.rulebook.assets[asset]) {
       const { assets } = await this.network.updateRulebook();
-      check(assets[order.asset], "malformed", `the network has no asset ${order.asset}`);
+      check(assets[asset], "malformed", `the network has no asset ${asset}`);
     }
-    const [account, { asset }] = [this.#account(order.asset), order];
+    const account = this.#account(asset);
     check(outputs.length < maxParts, "malformed", `this order can have at most ${maxParts - 1} payees`);
     const least = BigInt(this.network.rulebook.junk.min_amounts[asset] || 1);
     const isAllowed = outputs.every(({ amount }) => amount >= least);
@@ -329,7 +357,7 @@ export class Wallet {
       supplyChanges: [],
       signers: [this.address],
       spans: [],
-      reference: paying === outputs ? referenceOf(order) : new Uint8Array(),
+      reference: paying === outputs ? reference : new Uint8Array(),
       keySets: [uniqueKeySet()],
       signatures: [],
     });

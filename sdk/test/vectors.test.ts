@@ -7,7 +7,8 @@ import { encode, hash } from "../src/codec.js";
 import { firstRulebook } from "../src/genesis.js";
 import * as sdk from "../src/index.js";
 import { verifies } from "../src/keys.js";
-import { followPath, headerHash, sealDigest } from "../src/receipt.js";
+import { followPath } from "../src/merkle.js";
+import { headerHash, sealDigest } from "../src/receipt.js";
 import { canonical, rulebookHash } from "../src/rulebook.js";
 import { edited, mapHash } from "../src/trust.js";
 

@@ -10,23 +10,11 @@ import { after, describe, test } from "node:test";
 
 import { Key, Network, Wallet, decodePayment } from "../../sdk/dist/src/index.js";
 import { Site, eventually, startNetwork } from "../gateway/processes.js";
-import { commandLineWallet, fundedKey, holdings, lyingNode, order, statusWithin } from "./users.js";
+import { commandLineWallet, fundedKey, holdings, lyingNode, memoryJournal, order, statusWithin } from "./users.js";
 
 const site = await Site.open();
 const network = await startNetwork(site, { charter: { max_lifetime_ms: 40_000 } });
 const [node] = network.nodes;
-
-/** A journal in memory, which can be copied at any moment. */
-function memoryJournal(records = new Map()) {
-  return {
-    records,
-    copy: () => memoryJournal(structuredClone(records)),
-    get: async (name) => records.get(name),
-    put: async (name, record) => void records.set(name, structuredClone(record)),
-    unanswered: async () => [...records].filter(([, record]) => !record.outcome),
-    entries: async () => [...records],
-  };
-}
 
 async function openWallet(key, journal, url = node.api) {
   const connection = await Network.connect({ network: network.hash, nodes: [url], firm: "north" });

@@ -108,3 +108,15 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
   await run("cc", ["-shared", "-fPIC", "-o", "slow.so", "slow.c", "-ldl"], { cwd: site.folder });
   return { LD_PRELOAD: join(site.folder, "slow.so") };
 }
+
+/** A journal in memory, which can be copied at any moment. */
+export function memoryJournal(records = new Map()) {
+  return {
+    records,
+    copy: () => memoryJournal(structuredClone(records)),
+    get: async (name) => records.get(name),
+    put: async (name, record) => void records.set(name, structuredClone(record)),
+    unanswered: async () => [...records].filter(([, record]) => !record.outcome),
+    entries: async () => [...records],
+  };
+}

@@ -212,7 +212,8 @@ impl Home {
                 .iter()
                 .map(|url| self.access.client(url))
                 .collect::<Result<_>>()?,
-        )?)
+        )?
+        .on_network(settings.network))
     }
 }
 

@@ -1,8 +1,9 @@
 //! `receipt` and `verify`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
+use serde::Deserialize;
 use serde_json::{Value, json};
 use trellis_books::BookReceipt;
 use trellis_books::records::{Record, Route};
@@ -72,8 +73,36 @@ pub async fn fetch(home: &Home, args: &ReceiptArgs) -> Result<Reply> {
     })
 }
 
+/// A field that no receipt has would go unchecked, and could still mislead whoever is told that the file is valid.
+fn read_receipt(path: &Path) -> Result<BookReceipt> {
+    let given: Value = files::read_json(path, "a receipt")?;
+    let receipt = BookReceipt::deserialize(&given)
+        .with_context(|| format!("{} is not a receipt", path.display()))?;
+    if let Some(name) = stray_field(&given, &serde_json::to_value(&receipt)?) {
+        bail!(
+            "{} is not a receipt: nothing proves its field {name:?}",
+            path.display()
+        );
+    }
+    Ok(receipt)
+}
+
+/// A field of `given`, at any depth, that says something and that `known` lacks.
+fn stray_field<'a>(given: &'a Value, known: &Value) -> Option<&'a str> {
+    match given {
+        Value::Array(items) => {
+            (items.iter().enumerate()).find_map(|(at, it)| stray_field(it, &known[at]))
+        }
+        Value::Object(fields) => fields.iter().find_map(|(name, it)| match known.get(name) {
+            Some(known) => stray_field(it, known),
+            None => (![json!(null), json!([])].contains(it)).then_some(name.as_str()),
+        }),
+        _ => None,
+    }
+}
+
 pub async fn verify(home: &Home, args: &VerifyArgs) -> Result<Reply> {
-    let proof = files::read_json(&args.receipt, "a receipt")?;
+    let proof = read_receipt(&args.receipt)?;
     if let (Some(path), Some(firm)) = (&args.genesis, &args.firm) {
         let genesis = GenesisFile::read(path)?.genesis;
         return judge(

@@ -53,3 +53,5 @@ pub const AS_OF_HEADER: &str = "trellis-as-of";
 pub const MIN_LEDGER_HEADER: &str = "trellis-min-ledger";
 /// The header by which a reply names the node's newest ledger, for the next request's [`MIN_LEDGER_HEADER`].
 pub const TIP_HEADER: &str = "trellis-tip";
+/// The header by which a reply names the node's network: the hash of its genesis.
+pub const NETWORK_HEADER: &str = "trellis-network";

@@ -19,9 +19,10 @@ use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
+use trellis_ledger::Hash;
 use trellis_ledger::trust::FollowError;
 
-use crate::api::{ApiError, ErrorCode, MIN_LEDGER_HEADER, TIP_HEADER};
+use crate::api::{ApiError, ErrorCode, MIN_LEDGER_HEADER, NETWORK_HEADER, TIP_HEADER};
 
 /// The largest ledger that a charter can allow, with room for its header and manifest.
 pub const MAX_REPLY_BYTES: usize = 64 << 20;
@@ -61,6 +62,14 @@ pub enum ClientError {
     /// The URL, the token or the certificates that the client was given are unusable.
     #[error("{0}")]
     Settings(String),
+    /// The payment is past its expiry, all its inputs are spent, and the node does not remember by what.
+    #[error(
+        "{url} does not remember whether the payment was confirmed, and its inputs are spent; ask a node that indexes all history"
+    )]
+    Forgotten {
+        /// The node's URL.
+        url: String,
+    },
     /// A change of the trust map that the node gave has no valid proof.
     #[error(transparent)]
     MapChange(#[from] FollowError),
@@ -71,7 +80,7 @@ impl ClientError {
     pub fn may_retry(&self) -> bool {
         match self {
             ClientError::Api(error) => error.retry,
-            ClientError::Settings(_) => false,
+            ClientError::Settings(_) | ClientError::Forgotten { .. } => false,
             ClientError::MapChange(_)
             | ClientError::Unreachable { .. }
             | ClientError::Silent { .. }
@@ -120,6 +129,8 @@ pub struct Client {
     /// The ledger that the caller named with [`Client::not_before`].
     floor: u64,
     remembers: bool,
+    /// The network that the caller named with [`Client::on_network`].
+    network: Option<Hash>,
 }
 
 struct Shared {
@@ -182,6 +193,7 @@ impl Client {
             shared,
             floor: 0,
             remembers: true,
+            network: None,
         })
     }
 
@@ -199,6 +211,30 @@ impl Client {
             floor: self.floor.max(ledger),
             ..self.clone()
         }
+    }
+
+    /// A clone that takes no reply from a node of any other network than the one whose genesis has this hash.
+    pub fn on_network(&self, network: Hash) -> Client {
+        Client {
+            network: Some(network),
+            ..self.clone()
+        }
+    }
+
+    fn check_network(&self, reply: &Response<Incoming>) -> Result<(), ClientError> {
+        let named = reply.headers().get(NETWORK_HEADER);
+        let named = named.and_then(|it| it.to_str().ok()?.parse::<Hash>().ok());
+        match named.zip(self.network) {
+            Some((found, own)) if found != own => Err(self.of_another_network(found, own)),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn of_another_network(&self, found: Hash, own: Hash) -> ClientError {
+        ClientError::Settings(format!(
+            "{} belongs to network {found}, not {own}; use a node of your own network",
+            self.url()
+        ))
     }
 
     /// A clone that does not name the ledgers that it has seen. It is for checking what a node does by itself.
@@ -328,6 +364,7 @@ impl Client {
             *request.body_mut() = Full::new(bytes);
         }
         let reply: Response<Incoming> = self.in_time(deadline, http.request(request)).await?;
+        self.check_network(&reply)?;
         let tip = reply.headers().get(TIP_HEADER);
         if let Some(tip) = tip.and_then(|tip| tip.to_str().ok()?.parse().ok()) {
             self.note_ledger(tip);

@@ -23,11 +23,7 @@ impl Nodes {
         let read = |node: Client| async move {
             let reply = node.network().await?;
             if reply.network != network {
-                return Err(ClientError::Settings(format!(
-                    "{} belongs to network {}, not {network}; use a node of your own network",
-                    node.url(),
-                    reply.network
-                )));
+                return Err(node.of_another_network(reply.network, network));
             }
             check_time(&node, &reply, genesis).await?;
             Ok(reply)

@@ -76,6 +76,14 @@ pub enum WalletError {
         /// Why the nodes would not look at it.
         cause: ClientError,
     },
+    /// The payment can no longer be applied, and none of the wallet's nodes remembers whether it was.
+    #[error(
+        "none of the wallet's nodes remembers whether payment {id} was confirmed; add a node that indexes all history, then pay again with the same idempotency key"
+    )]
+    Unknown {
+        /// The payment's id.
+        id: Hash,
+    },
     /// The payment may be recorded, and if so it will be sent.
     #[error(
         "the wallet stopped before it had an answer; open it and pay again with the same idempotency key"

@@ -7,7 +7,7 @@ use trellis_ledger::{AssetId, Genesis, Hash, PublicKey, Rejection};
 
 use super::account::Account;
 use super::baton::{Baton, Lease};
-use super::history::{Also, examine};
+use super::history::{Also, Findings, examine};
 use super::journal::{Journal, Record};
 use super::purse::Coin;
 use super::{Nodes, Outcome, WalletError};
@@ -106,11 +106,14 @@ impl Guard<'_> {
         record: &Record,
         outcome: Outcome,
     ) -> Result<(), WalletError> {
-        let baton = self.baton(account.asset).coin;
-        let carried = baton.filter(|baton| record.coins.iter().any(|it| it.number == baton.number));
+        let carried = self.carried_by(record);
         let Outcome::Confirmed { first_output, .. } = outcome else {
+            if carried.is_some() {
+                account.lease.lock().end();
+            }
+            // This gives the baton up, if a draft has spent it.
             self.check(account, Also::default()).await?;
-            return match carried {
+            return match self.carried_by(record) {
                 Some(coin) => self.take_back(account, coin, outcome).await,
                 None => Ok(()),
             };
@@ -129,6 +132,12 @@ impl Guard<'_> {
         Ok(())
     }
 
+    /// The baton, if that payment spends it.
+    pub fn carried_by(&self, record: &Record) -> Option<Coin> {
+        let baton = self.baton(record.order.asset).coin;
+        baton.filter(|baton| record.coins.iter().any(|it| it.number == baton.number))
+    }
+
     /// The payment that carried `baton` has failed.
     async fn take_back(
         &self,
@@ -136,7 +145,6 @@ impl Guard<'_> {
         baton: Coin,
         outcome: Outcome,
     ) -> Result<(), WalletError> {
-        account.lease.lock().end();
         let input = baton.number;
         let rejection = Rejection::SpentInput { input };
         let status = if outcome == (Outcome::Rejected { rejection }) {
@@ -147,11 +155,7 @@ impl Guard<'_> {
         };
         match status {
             OutputStatus::Spent => Err(WalletError::JournalBehind(Vec::new())),
-            OutputStatus::Unspent { output }
-                if output.owner.0 == *self.owner
-                    && output.asset == account.asset
-                    && Coin::from(&output) == baton =>
-            {
+            OutputStatus::Unspent { output } if baton.is(&output, self.owner, account.asset) => {
                 Ok(())
             }
             // A node made it up.
@@ -177,15 +181,23 @@ impl Guard<'_> {
     /// Takes the history as it stands for known, and gives the newest payments in it that the journal lacks.
     pub async fn accept_history(&self) -> Result<Vec<Hash>, WalletError> {
         self.nodes.leave_a_stalled_node().await?;
-        let found = examine(self.nodes, self.journal, self.owner, Also::default()).await?;
-        self.forget_batons(found.as_of)?;
+        let also = Also {
+            checks_batons: true,
+            ..Also::default()
+        };
+        let found = examine(self.nodes, self.journal, self.owner, also).await?;
+        self.note(&found)?;
         Ok(found.unrecorded)
     }
 
-    fn forget_batons(&self, checked: u64) -> Result<(), WalletError> {
+    /// An unspent baton always stays: a payment that the journal lacks may be on its way with it.
+    fn note(&self, found: &Findings) -> Result<(), WalletError> {
         self.journal.change_standing(|standing| {
-            standing.checked = checked;
-            (standing.batons.values_mut()).for_each(|baton| baton.coin = None);
+            // It may go down, so that a ledger which a node made up does not hide the history for ever.
+            standing.checked = found.as_of;
+            for baton in standing.batons.values_mut() {
+                baton.coin.take_if(|coin| found.gone_batons.contains(coin));
+            }
         })
     }
 
@@ -197,11 +209,9 @@ impl Guard<'_> {
             return Err(WalletError::JournalBehind(found.unrecorded));
         }
         if found.has_expected {
-            self.forget_batons(found.as_of)?;
             account.doubt();
         }
-        // It may go down, so that a ledger which a node made up does not hide the history for ever.
-        (self.journal).change_standing(|standing| standing.checked = found.as_of)?;
+        self.note(&found)?;
         Ok(found.oldest)
     }
 

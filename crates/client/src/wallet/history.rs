@@ -5,7 +5,7 @@ use trellis_ledger::{AssetId, Hash, PublicKey};
 use super::journal::Journal;
 use super::purse::Coin;
 use super::{Nodes, WalletError};
-use crate::api::{Balances, ErrorCode, HistoryEntry, MAX_PAGE};
+use crate::api::{Balances, ErrorCode, HistoryEntry, MAX_PAGE, OutputStatus};
 use crate::{Client, ClientError};
 
 /// Most checks find a payment or two since the last.
@@ -18,6 +18,8 @@ pub(super) struct Also {
     pub closed_after_ms: Option<u64>,
     /// It is to list the oldest unspent outputs of this asset.
     pub oldest_of: Option<AssetId>,
+    /// It is to say which batons are gone, even if no expected payment may have spent one.
+    pub checks_batons: bool,
 }
 
 #[derive(Default)]
@@ -28,6 +30,8 @@ pub(super) struct Findings {
     /// Whether there was one that the wallet [expects](super::Wallet::expect), which may have spent a baton.
     pub has_expected: bool,
     pub oldest: Vec<Coin>,
+    /// The journal's batons that are spent, or that a node had made up.
+    pub gone_batons: Vec<Coin>,
     /// The journal has never been checked, the key's money is older than all that the node remembers, and it has not paid
     /// since. So nothing tells a cleared journal from that of a key which has never paid.
     pub is_blind: bool,
@@ -52,21 +56,53 @@ pub(super) async fn examine(
             let page = node.outputs(owner, also.oldest_of, 0, MAX_PAGE).await?;
             oldest.extend(page.outputs.iter().map(Coin::from));
         }
-        let found = match read_history(&node, journal, owner, None).await {
-            Err(error) if may_be_short && is_forgotten(&error) => {
-                // A node that keeps no indexes at all refuses this too.
-                let held = node.balances(owner).await?;
-                read_history(&node, journal, owner, Some(held)).await?
+        let node = &node;
+        let history = || async move {
+            match read_history(node, journal, owner, None).await {
+                Err(error) if may_be_short && is_forgotten(&error) => {
+                    // A node that keeps no indexes at all refuses this too.
+                    let held = node.balances(owner).await?;
+                    read_history(node, journal, owner, Some(held)).await
+                }
+                found => found,
             }
-            found => found?,
         };
-        Ok(found.map(|found| Findings { oldest, ..found }))
+        let first = match history().await? {
+            Ok(found) if found.has_expected || also.checks_batons => Findings { oldest, ..found },
+            found => return Ok(found.map(|found| Findings { oldest, ..found })),
+        };
+        // A lost payment may spend a baton at any moment, so the history is read once more after the batons.
+        let gone_batons = gone_batons(node, journal, owner).await?;
+        Ok(history().await?.map(|later| Findings {
+            unrecorded: later.unrecorded,
+            gone_batons,
+            ..first
+        }))
     };
     let found = nodes.ask(|node| read(node, true)).await??;
     if found.is_blind {
         return (nodes.ask(|node| read(node, false)).await).unwrap_or(Ok(found));
     }
     Ok(found)
+}
+
+async fn gone_batons(
+    node: &Client,
+    journal: &Journal,
+    owner: &PublicKey,
+) -> Result<Vec<Coin>, ClientError> {
+    let (batons, mut gone) = (journal.standing().batons.clone(), Vec::new());
+    for (asset, baton) in batons {
+        let Some(coin) = baton.coin else { continue };
+        let is_gone = match node.output(coin.number).await?.status {
+            OutputStatus::Spent => true,
+            OutputStatus::Unspent { output } => !coin.is(&output, owner, asset),
+            // The node may lag.
+            OutputStatus::NotYet => false,
+        };
+        gone.extend(is_gone.then_some(coin));
+    }
+    Ok(gone)
 }
 
 fn is_forgotten(error: &ClientError) -> bool {

@@ -29,6 +29,7 @@ mod hedging;
 mod history;
 mod incoming;
 mod journal;
+mod lapse;
 mod nodes;
 mod order;
 mod origin;

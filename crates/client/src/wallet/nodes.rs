@@ -9,11 +9,12 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout_at};
-use trellis_ledger::Payment;
+use trellis_ledger::{Hash, Payment};
 
 use super::Outcome;
 use super::hedging::{Hedging, RECHECK};
-use crate::api::ErrorCode;
+use super::lapse::outcome_by_inputs;
+use crate::api::{ErrorCode, PaymentStatus};
 use crate::{Client, ClientError};
 
 /// How long a read goes on trying.
@@ -27,11 +28,13 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// Cheap to clone. It stays with the node that last answered.
 #[derive(Clone, Debug)]
-pub struct Nodes(Arc<Shared>);
+pub struct Nodes {
+    clients: Arc<[Client]>,
+    shared: Arc<Shared>,
+}
 
 #[derive(Debug)]
 struct Shared {
-    clients: Vec<Client>,
     favourite: AtomicUsize,
     reads: Mutex<Hedging>,
     payments: Mutex<Hedging>,
@@ -54,23 +57,33 @@ impl Nodes {
                 "a wallet needs the URL of at least one node".into(),
             ));
         }
-        Ok(Nodes(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             favourite: AtomicUsize::default(),
             reads: Mutex::new(Hedging::new(clients.len())),
             payments: Mutex::new(Hedging::new(clients.len())),
-            clients,
-        })))
+        });
+        let clients = clients.into();
+        Ok(Nodes { clients, shared })
+    }
+
+    /// The same nodes, of which any that belongs to another network counts as failed.
+    pub fn on_network(&self, network: Hash) -> Nodes {
+        let bound = self.clients.iter().map(|it| it.on_network(network));
+        Nodes {
+            clients: bound.collect(),
+            shared: self.shared.clone(),
+        }
     }
 
     /// The newest ledger that each node has shown, by its URL. Each request names it, and takes no answer from before it.
     pub fn last_ledgers(&self) -> BTreeMap<String, u64> {
         let last = |node: &Client| (node.url().to_owned(), node.last_ledger());
-        self.0.clients.iter().map(last).collect()
+        self.clients.iter().map(last).collect()
     }
 
     /// Takes up the [`Nodes::last_ledgers`] of an earlier run. Each binds only the node that gave it, so a liar locks out no other.
     pub fn recall(&self, last_ledgers: &BTreeMap<String, u64>) {
-        for node in &self.0.clients {
+        for node in self.clients.iter() {
             node.note_ledger(last_ledgers.get(node.url()).copied().unwrap_or(0));
         }
     }
@@ -81,7 +94,7 @@ impl Nodes {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let attempt = |attempt: Attempt| request(self.0.clients[attempt.node].clone());
+        let attempt = |attempt: Attempt| request(self.clients[attempt.node].clone());
         self.race(Kind::Read, attempt).await
     }
 
@@ -97,8 +110,8 @@ impl Nodes {
     {
         let mut newest = self.ask(&request).await?;
         let mut others = FuturesUnordered::new();
-        if self.0.clients.len() > 1 && stalled_since(&newest).is_some() {
-            for (node, client) in self.0.clients.iter().enumerate() {
+        if self.clients.len() > 1 && stalled_since(&newest).is_some() {
+            for (node, client) in self.clients.iter().enumerate() {
                 others.push(request(client.clone()).map(move |reply| (node, reply)));
             }
         }
@@ -109,7 +122,7 @@ impl Nodes {
             if let Ok(reply) = reply
                 && stalled_since(&reply).is_none_or(|later| later > since)
             {
-                self.0.favourite.store(node, Ordering::Relaxed);
+                self.shared.favourite.store(node, Ordering::Relaxed);
                 newest = reply;
             }
         }
@@ -118,22 +131,26 @@ impl Nodes {
 
     /// Has later requests begin at the next node.
     pub(super) fn move_on(&self) {
-        let next = (self.0.favourite.load(Ordering::Relaxed) + 1) % self.0.clients.len();
-        self.0.favourite.store(next, Ordering::Relaxed);
+        let next = (self.shared.favourite.load(Ordering::Relaxed) + 1) % self.clients.len();
+        self.shared.favourite.store(next, Ordering::Relaxed);
     }
 
     /// Sends the same bytes to one node after another until one gives a final answer, however long that takes. It
-    /// fails only if every node refuses the request itself, as for a wrong token.
+    /// fails only if every node refuses the request itself, as for a wrong token, or has [forgotten](ClientError::Forgotten) the payment.
     pub async fn deliver(&self, payment: &Payment) -> Result<Outcome, ClientError> {
         let attempt = |Attempt { node, is_repeat }| async move {
-            let client = &self.0.clients[node];
+            let client = &self.clients[node];
             let answer = if is_repeat {
                 client.submit_again(payment, WAIT).await?
             } else {
                 client.submit(payment, WAIT).await?
             };
             let not_final = || ErrorCode::NotYet.because("no final answer yet").into();
-            Outcome::of(&answer.status).ok_or_else(not_final)
+            let outcome = match &answer.status {
+                PaymentStatus::Unknown { .. } => outcome_by_inputs(client, payment).await?,
+                status => Outcome::of(status),
+            };
+            outcome.ok_or_else(not_final)
         };
         self.deliver_by(attempt).await
     }
@@ -152,12 +169,12 @@ impl Nodes {
         F: Future<Output = Result<T, ClientError>>,
     {
         let (hedging, patience) = match kind {
-            Kind::Read => (&self.0.reads, PATIENCE),
-            Kind::Payment => (&self.0.payments, Duration::MAX),
+            Kind::Read => (&self.shared.reads, PATIENCE),
+            Kind::Payment => (&self.shared.payments, Duration::MAX),
         };
         let (began, delay) = (Instant::now(), hedging.lock().begin());
-        let favourite = self.0.favourite.load(Ordering::Relaxed);
-        let mut race = Race::new(self.0.clients.len(), favourite, delay);
+        let favourite = self.shared.favourite.load(Ordering::Relaxed);
+        let mut race = Race::new(self.clients.len(), favourite, delay);
         let mut open = FuturesUnordered::new();
         loop {
             if race.is_due()
@@ -174,7 +191,7 @@ impl Nodes {
             match reply {
                 Ok(reply) => {
                     hedging.lock().note_answer(node, began);
-                    self.0.favourite.store(node, Ordering::Relaxed);
+                    self.shared.favourite.store(node, Ordering::Relaxed);
                     return Ok(reply);
                 }
                 Err(error) => race.note_failure(node, error),

@@ -20,6 +20,7 @@ use super::journal::{Journal, Record};
 use super::order::MAX_PARTS;
 use super::purse::{Choice, Coin, Need};
 use super::{MAX_KEY_BYTES, Nodes, Order, Paid, WalletError};
+use crate::ClientError;
 use crate::api::{Address, Keys, Network};
 
 /// A payer that waits for the baton looks this often whether an error has left its carrier without a sender.
@@ -62,6 +63,7 @@ impl Wallet {
     ) -> Result<Wallet, WalletError> {
         let (owner, folder) = (key.public(), folder.to_owned());
         let genesis = read_genesis(&nodes, network).await?;
+        let nodes = nodes.on_network(network);
         let described = nodes.network(&genesis).await?;
         let journal = joined(spawn_blocking(move || {
             Journal::open(&folder, network, owner)
@@ -181,8 +183,17 @@ impl Wallet {
                 && self.shared.journal.get(&key)?.is_some_and(|it| it.outcome.is_none())
             {
                 self.shared.account(&record.order).reserve(&record);
-                joined(self.send(Claim { key, _held }, record)).await?;
-                were_any = true;
+                let has_baton = self.shared.guard().carried_by(&record).is_some();
+                match joined(self.send(Claim { key, _held }, record)).await {
+                    Ok(_) => were_any = true,
+                    // Nothing shows whether this payment spent the baton, or one that the journal lacks.
+                    Err(WalletError::Unknown { .. }) if has_baton => {
+                        return Err(WalletError::JournalBehind(Vec::new()));
+                    }
+                    // Its inputs are spent, so it ties up nothing.
+                    Err(WalletError::Unknown { .. }) => {}
+                    Err(error) => return Err(error),
+                }
             }
         }
         Ok(were_any)
@@ -451,7 +462,10 @@ impl Shared {
             .nodes
             .deliver(&record.payment)
             .await
-            .map_err(|cause| WalletError::Undelivered { id, cause })?;
+            .map_err(|cause| match cause {
+                ClientError::Forgotten { .. } => WalletError::Unknown { id },
+                cause => WalletError::Undelivered { id, cause },
+            })?;
         let account = self.account(&record.order);
         self.guard().admit(&account, record, outcome).await?;
         let answered = Record {

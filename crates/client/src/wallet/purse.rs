@@ -12,6 +12,7 @@ use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use trellis_ledger::{AssetId, PublicKey};
 
 use super::order::MAX_PARTS;
 use crate::api::OutputInfo;
@@ -38,6 +39,13 @@ impl From<&OutputInfo> for Coin {
             amount: output.amount.0,
             number: output.number,
         }
+    }
+}
+
+impl Coin {
+    /// Whether the ledger's `output` is what the wallet takes this coin for.
+    pub fn is(self, output: &OutputInfo, owner: &PublicKey, asset: AssetId) -> bool {
+        output.owner.0 == *owner && output.asset == asset && Coin::from(output) == self
     }
 }
 

@@ -7,7 +7,7 @@ use axum::http::Request;
 use axum::http::header::{self, HeaderName, HeaderValue};
 use axum::http::uri::Authority;
 use tower_http::cors::{AllowOrigin, CorsLayer};
-use trellis_client::api::{AS_OF_HEADER, ErrorCode, MIN_LEDGER_HEADER, TIP_HEADER};
+use trellis_client::api::{AS_OF_HEADER, ErrorCode, MIN_LEDGER_HEADER, NETWORK_HEADER, TIP_HEADER};
 
 use super::failure::Failure;
 use crate::api_config::ApiConfig;
@@ -31,7 +31,9 @@ impl BrowserPolicy {
                     header::CONTENT_TYPE,
                     HeaderName::from_static(MIN_LEDGER_HEADER),
                 ])
-                .expose_headers([AS_OF_HEADER, TIP_HEADER].map(HeaderName::from_static))
+                .expose_headers(
+                    [AS_OF_HEADER, NETWORK_HEADER, TIP_HEADER].map(HeaderName::from_static),
+                )
                 .max_age(Duration::from_secs(3_600)),
             hosts: is_loopback.then(|| config.allow_hosts.clone()),
         }

@@ -13,12 +13,16 @@ mod stream;
 mod trust;
 mod unions;
 
+use std::future::ready;
 use std::sync::{Arc, LazyLock};
 
 use axum::Router;
+use axum::http::HeaderValue;
 use axum::http::header::CONTENT_TYPE;
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn_with_state, map_response};
+use axum::response::Response;
 use axum::routing::get;
+use trellis_client::api::NETWORK_HEADER;
 use trellis_client::api::{ApiError, ErrorCode, MAX_PAGE};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
@@ -115,6 +119,9 @@ pub(super) fn router(api: Arc<Api>) -> Router {
             "this route does not take that method",
         )
     };
+    // A key has the same address on every network, so a client cannot tell from a reply's body that it asked the wrong node.
+    let network = HeaderValue::try_from(api.network.to_string()).expect("a hash is hexadecimal");
+    let name_network = move |reply: Response| ready(([(NETWORK_HEADER, network.clone())], reply));
     Router::from(documented())
         .route(
             "/openapi.json",
@@ -124,6 +131,7 @@ pub(super) fn router(api: Arc<Api>) -> Router {
         .fallback(no_route)
         .method_not_allowed_fallback(no_method)
         .layer(from_fn_with_state(api.clone(), min_ledger::enforce))
+        .layer(map_response(name_network))
         .with_state(api)
 }
 
