@@ -111,7 +111,7 @@ func (c *Clients) errand(ctx context.Context) {
 		p.Expiry = c.expiry(c.lifetime() + rand.IntN(twoLedgers))
 	case roll < 31:
 		c.changeSupply(p)
-	case roll < 32: // a signer of small order, which only ZIP 215 accepts
+	case roll < 32: // a signer of small order, whose signature only ZIP 215 accepts, and which ledgers refuse from protocol 3 on
 		p.Signers = append(p.Signers, protocol.Key{})
 	case roll < 38:
 		c.breakARule(p)

@@ -34,6 +34,7 @@ func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejectio
 	} else if p.Expiry-closeTime > c.Genesis.Charter.MaxLifetime {
 		faults = append(faults, Rejection{Reason: "too_early"})
 	}
+	hasOwnKeys := c.Rulebooks[parent].Charter.Protocol >= ownKeysProtocol
 	switch isAction := p.format() == actionFormat; {
 	case p.format() > actionFormat || isAction && c.Rulebooks[parent].Charter.Protocol < 2:
 		return append(faults, Rejection{Reason: "newer_format"})
@@ -43,9 +44,15 @@ func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejectio
 		if flaw := p.flaw(c.Network); flaw != "" {
 			return append(faults, Rejection{Reason: "bad_action", Flaw: flaw})
 		}
+		if open := p.Action().Act.Open; hasOwnKeys && open != nil && open.isForOtherHolder() {
+			faults = append(faults, Rejection{Reason: "other_holder"})
+		}
 		if fault := c.actionFault(p, c.Maps[parent], spentBy); fault.Reason != "" {
 			faults = append(faults, fault)
 		}
+	}
+	if hasOwnKeys && p.hasAnybodysKey() {
+		faults = append(faults, Rejection{Reason: "anybodys_key"})
 	}
 	faults = append(faultsOfForm(p, c.Rulebooks[parent].Assets), faults...)
 	faults = append(faults, c.frozen.faults(p, c.Rulebooks[parent].Assets)...)

@@ -26,7 +26,7 @@ const SMALL_ORDER = [
   "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
 ];
 
-/** Refuses an address for which anyone can sign. Ledgers take it like any other, so whatever only reads them must not call this. */
+/** Refuses an address for which anyone can sign. Ledgers before protocol 3 have such addresses, so whatever only reads them must not call this. */
 export function checkNeedsSecret(address: string): void {
   const y = hex.decode(keyOf(address)).map((byte, place) => (place === 31 ? byte & 0x7f : byte));
   check(!SMALL_ORDER.includes(hex.encode(y)), "malformed", `anyone can sign for ${address}; use a real key`);

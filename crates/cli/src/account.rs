@@ -12,15 +12,13 @@ use trellis_client::wallet::format_amount;
 use trellis_ledger::accounts::{
     ACCOUNTS_PROTOCOL, AccountOrigin, Act, Action, Mandate, Opening, Rekeying,
 };
-use trellis_ledger::{Domain, Hash, PublicKey};
+use trellis_ledger::{Hash, PublicKey, Rejection};
 
 use crate::files;
 use crate::remote::{Remote, block_on};
 use crate::signer::Signer;
 
 const WAIT: Duration = Duration::from_secs(30);
-/// An account that is opened here has the hash of its name as its tag.
-const TAG: Domain = Domain::new("trellis/account-tag");
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -104,7 +102,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
                 )
                 .await?;
                 files::write_json(&out, &file)?;
-                // No address is shown yet: until the opening, the admin alone could take what is paid there.
+                // No address is shown yet: before protocol 3, the admin alone could take what is paid there until the opening.
                 let out = out.display();
                 let next = if file.mandate.serial == 0 {
                     "open"
@@ -200,7 +198,7 @@ async fn mandate(
         .unwrap_or(0);
     let (tag, serial) = match accounts.iter().find(|it| !it.expelled && it.name == name) {
         Some(account) => (account.tag, account.serial.saturating_add(1)),
-        None => (TAG.hash(name.as_bytes()), 0),
+        None => (AccountOrigin::tag_for(&name, &key), 0),
     };
     let origin = AccountOrigin {
         sponsor,
@@ -267,6 +265,17 @@ async fn send(
                 account.address()
             );
             return Ok(ExitCode::SUCCESS);
+        }
+        PaymentStatus::Rejected {
+            rejection: Rejection::AlreadyDone,
+            ..
+        } => {
+            let present = node.account(&account).await?.account.key;
+            if present == key {
+                println!("{} has the key {key} already", account.address());
+                return Ok(ExitCode::SUCCESS);
+            }
+            format!("rejected: the account has another key, {present}")
         }
         PaymentStatus::Rejected { rejection, .. } => format!("rejected: {rejection}"),
         PaymentStatus::TryLater { message, .. } => format!("not yet: {message}"),

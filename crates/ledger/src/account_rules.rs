@@ -2,6 +2,7 @@
 
 use crate::accounts::Account;
 use crate::actions::{Act, Action, MAX_SPONSORED_ACCOUNTS, Mandate, Opening, require};
+use crate::charter::OWN_KEYS_PROTOCOL;
 use crate::{PaymentView, Rejection, State};
 
 impl State {
@@ -41,6 +42,11 @@ impl State {
             origin, mandate, ..
         }: &Opening,
     ) -> Result<(), Rejection> {
+        let reserves = self.rulebook().charter.protocol >= OWN_KEYS_PROTOCOL;
+        require(
+            !(reserves && origin.is_kept_from(mandate)),
+            Rejection::OtherHolder,
+        )?;
         self.check_sponsor(&origin.sponsor, mandate)?;
         let admission = self.accounts().admission_of(&origin.sponsor);
         let is_current = origin.admission == admission;

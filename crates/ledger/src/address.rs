@@ -43,8 +43,8 @@ impl PublicKey {
         bech32::encode::<Bech32m>(PREFIX, &self.0).expect("32 bytes are within Bech32m's limit")
     }
 
-    /// Refuses a key for which anyone can sign. Call it before giving a key money or a power. Ledgers take such keys like any
-    /// other, so whatever only reads them must not call it.
+    /// Refuses a key for which anyone can sign. Call it before giving a key money or a power. Ledgers before protocol 3 have
+    /// such keys, so whatever only reads them must not call it.
     pub fn needing_a_secret(self) -> Result<PublicKey, AddressError> {
         let mut y = self.0;
         y[31] &= 0x7f;

@@ -112,6 +112,14 @@ pub enum Rejection {
     TooManyAccounts,
     #[error("an account needs a name that none of its sponsor's others has, and keeps that name")]
     AccountName,
+    #[error(
+        "anyone can sign for one of its payees or signers, such as a key of all zeros; use a real key"
+    )]
+    AnybodysKey,
+    #[error(
+        "the account's tag keeps that address for another name or first key; get a new mandate"
+    )]
+    OtherHolder,
 }
 
 impl Rejection {

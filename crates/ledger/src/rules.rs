@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use crate::accounts::{ACCOUNTS_PROTOCOL, Action, ActionFlaw};
 use crate::buckets::Bucket;
+use crate::charter::OWN_KEYS_PROTOCOL;
 use crate::{
     ACCOUNT_FORMAT, AssetId, Checked, FREEZE_FORMAT, Freeze, Hash, KeySet, MAX_FROZEN_OWNERS,
     Output, PaymentView, PublicKey, Rejection, State,
@@ -45,8 +46,13 @@ impl State {
         let action = payment.action();
         let before_reading = check_shape(&self.network, payment, action.as_ref())
             .and_then(|()| self.check_time(payment, close_time_ms))
-            .and_then(|()| action.map_or(Ok(()), |it| self.check_action(payment, &it)))
-            .and_then(|()| self.check_unspent(payment));
+            .and_then(|()| {
+                action
+                    .as_ref()
+                    .map_or(Ok(()), |it| self.check_action(payment, it))
+            })
+            .and_then(|()| self.check_unspent(payment))
+            .and_then(|()| self.check_keys(payment, action.as_ref()));
         if before_reading.is_err() {
             return Ok(before_reading);
         }
@@ -95,6 +101,20 @@ impl State {
             .inputs()
             .find(|input| *input >= self.tip.output_count);
         unknown.map_or(Ok(()), |input| Err(Rejection::UnknownInput { input }))
+    }
+
+    /// A copy of a payment that an earlier protocol applied must fail an earlier check, so that its id is looked up.
+    fn check_keys(&self, payment: PaymentView, action: Option<&Action>) -> Result<(), Rejection> {
+        if self.rulebook().charter.protocol < OWN_KEYS_PROTOCOL {
+            return Ok(());
+        }
+        let payouts = action.into_iter().flat_map(Action::payouts);
+        let payees = payment.outputs().chain(payouts).map(|it| it.owner);
+        let mut keys = payees.chain(payment.signers());
+        match keys.all(|key| key.needing_a_secret().is_ok()) {
+            true => Ok(()),
+            false => Err(Rejection::AnybodysKey),
+        }
     }
 
     fn check_time(&self, payment: PaymentView, close_time_ms: u64) -> Result<(), Rejection> {

@@ -153,6 +153,9 @@ async fn from_the_motion_that_brings_them_to_a_new_key() {
             0,
             "since ledger",
         );
+        // After an unclear answer, the holder is told to run it again.
+        let again = format!("open mandate.json --key {firm}");
+        assert_says(&network, &again, 0, "already");
     }
     let watcher = network.client(WATCHER);
     let address = async |firm| {

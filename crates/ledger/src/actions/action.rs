@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::basis::{Basis, MAX_NAMES, ShortId};
 use super::transfer::{Terms, Transfer};
 use crate::name::is_name;
-use crate::{ACCOUNT_FORMAT, Domain, Freeze, Hash, PaymentView, PublicKey, SecretKey, Signature};
+use crate::{
+    ACCOUNT_FORMAT, Domain, Freeze, Hash, Output, PaymentView, PublicKey, SecretKey, Signature,
+};
 
 /// How many accounts a member firm can open, its own included. None is ever closed.
 pub const MAX_SPONSORED_ACCOUNTS: usize = 32;
@@ -21,6 +23,9 @@ pub const MAX_URL_BYTES: usize = 255;
 /// An action costs about one signature's check for each of this many bytes. See `benches/accounts.rs`.
 const BYTES_PER_WEIGHT: usize = 512;
 
+const TAG: Domain = Domain::new("trellis/account-tag");
+/// The first bytes of a tag that names its account's first key.
+const RESERVING: &[u8] = b"firstkey";
 const ADDRESS: Domain = Domain::new("trellis/account-address");
 const MANDATE: Domain = Domain::new("trellis/account-mandate");
 const PUBLIC_PART: Domain = Domain::new("trellis/append-public-part");
@@ -82,7 +87,7 @@ pub struct AccountOrigin {
     pub sponsor: String,
     /// How many earlier firms of that name were expelled while they had accounts.
     pub admission: u32,
-    /// Any value that the holder can derive again.
+    /// Any value that the holder can derive again. See [`AccountOrigin::tag_for`].
     pub tag: Hash,
 }
 
@@ -152,6 +157,18 @@ impl Action {
             Act::Append(_) => None,
             Act::Open(Opening { mandate, .. }) | Act::Rekey(Rekeying { mandate }) => Some(mandate),
         }
+    }
+
+    /// The outputs that its transfers would make.
+    pub(crate) fn payouts(&self) -> impl Iterator<Item = Output> {
+        let append = match &self.act {
+            Act::Append(append) => Some(append),
+            Act::Open(_) | Act::Rekey(_) => None,
+        };
+        append
+            .into_iter()
+            .flat_map(Append::initiated)
+            .flat_map(Terms::outputs)
     }
 
     /// What needs no state. `payment` is the one that carries it.
@@ -231,6 +248,19 @@ impl Append {
 }
 
 impl AccountOrigin {
+    /// A tag whose address only that key can open, and only under that name. With any other kind of tag, the sponsor's admin
+    /// can give the address to a key of its own, and so take what was paid there before the opening.
+    pub fn tag_for(name: &str, first_key: &PublicKey) -> Hash {
+        let mut tag = TAG.hash_of(&(name, first_key));
+        tag.0[..RESERVING.len()].copy_from_slice(RESERVING);
+        tag
+    }
+
+    pub(crate) fn is_kept_from(&self, mandate: &Mandate) -> bool {
+        self.tag.0.starts_with(RESERVING)
+            && self.tag != AccountOrigin::tag_for(&mandate.name, &mandate.key)
+    }
+
     /// A hash in the shape of a key, so nobody can sign as it.
     pub fn address(&self, network: &Hash) -> PublicKey {
         PublicKey(ADDRESS.hash_of(&(network, self)).0)

@@ -13,3 +13,4 @@ mod vectors;
 mod wallets_deal_with_accounts;
 
 pub use vectors::vectors;
+mod money_goes_only_to_keys_with_a_holder;

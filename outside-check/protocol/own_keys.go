@@ -1,0 +1,49 @@
+package protocol
+
+import (
+	"bytes"
+	"encoding/hex"
+	"slices"
+	"strings"
+)
+
+// ownKeysProtocol is the version from which the two rules of this file hold.
+const ownKeysProtocol = 3
+
+// The y of each point of small order, in each of its encodings.
+var smallOrder = []string{
+	"00" + strings.Repeat("00", 31), "01" + strings.Repeat("00", 31),
+	"ec" + strings.Repeat("ff", 30) + "7f", "ed" + strings.Repeat("ff", 30) + "7f", "ee" + strings.Repeat("ff", 30) + "7f",
+	"26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+	"c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+}
+
+func (p *Payment) hasAnybodysKey() bool {
+	keys := slices.Clone(p.Signers)
+	for _, output := range p.Outputs {
+		keys = append(keys, output.Owner)
+	}
+	if p.format() == actionFormat && p.Action().Act.Append != nil {
+		for _, step := range p.Action().Act.Append.Steps {
+			if step.Initiate == nil {
+				continue
+			}
+			for _, move := range step.Initiate.Moves {
+				if move.To.Address != nil {
+					keys = append(keys, *move.To.Address)
+				}
+			}
+		}
+	}
+	return slices.ContainsFunc(keys, func(key Key) bool {
+		key[31] &= 0x7f
+		return slices.Contains(smallOrder, hex.EncodeToString(key[:]))
+	})
+}
+
+func (o *Opening) isForOtherHolder() bool {
+	const reserving = "firstkey"
+	own := H("account-tag", o.Mandate.Name, o.Mandate.Key)
+	copy(own[:], reserving)
+	return bytes.HasPrefix(o.Origin.Tag[:], []byte(reserving)) && o.Origin.Tag != own
+}
