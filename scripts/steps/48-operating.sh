@@ -1,5 +1,6 @@
 need_node
 need sqlite3 sqlite3
+need openssl openssl
 node_modules tests
 lane operating
 build

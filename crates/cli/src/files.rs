@@ -31,7 +31,7 @@ pub fn write_text(path: &Path, text: &str) -> Result<()> {
 /// After a crash the file is whole or absent.
 pub fn write_durably(path: &Path, text: &str) -> Result<()> {
     let write = || -> std::io::Result<()> {
-        let draft = path.with_extension("new");
+        let draft = path.with_added_extension("draft");
         fs::write(&draft, text)?;
         fs::File::open(&draft)?.sync_all()?;
         fs::rename(&draft, path)?;
@@ -41,7 +41,16 @@ pub fn write_durably(path: &Path, text: &str) -> Result<()> {
 }
 
 pub fn write_json(path: &Path, item: &impl Serialize) -> Result<()> {
-    write_text(path, &(serde_json::to_string_pretty(item)? + "\n"))
+    write_text(path, &json_text(item)?)
+}
+
+/// For a file that collects signatures. If the write fails, the file stays as it was.
+pub fn rewrite_json(path: &Path, item: &impl Serialize) -> Result<()> {
+    write_durably(&path.canonicalize()?, &json_text(item)?)
+}
+
+fn json_text(item: &impl Serialize) -> Result<String> {
+    Ok(serde_json::to_string_pretty(item)? + "\n")
 }
 
 pub fn make_folder(path: &Path) -> Result<()> {

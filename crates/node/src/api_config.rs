@@ -136,11 +136,11 @@ impl ApiConfig {
         )
     }
 
-    pub fn check(&self) -> Result<(), ApiConfigError> {
+    pub(crate) fn check(&self, tokens: &Tokens) -> Result<(), ApiConfigError> {
         if self.certificate_file.is_some() != self.certificate_key_file.is_some() {
             return Err(ApiConfigError::HalfCertificate);
         }
-        let guarded = self.certificate_file.is_some() && !self.clients.is_empty();
+        let guarded = self.certificate_file.is_some() && matches!(tokens, Tokens::Required(_));
         if !(self.listen.ip().is_loopback() || guarded || self.open_test_network) {
             return Err(ApiConfigError::Exposed(self.listen));
         }

@@ -51,7 +51,7 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     let mark = folder.tokens_mark();
     let tokens = Tokens::remembered(&mark)?.updated(&config.api.clients)?;
     tokens.remember(&mark)?;
-    config.api.check()?;
+    config.api.check(&tokens)?;
     let tls = (config.api.tls_files()).map(|(chain, key)| TlsCertificate::read(chain, key));
     let node = Node {
         tls: tls.transpose()?,

@@ -55,7 +55,7 @@ impl Args {
 pub async fn sign(office: &Office, args: &Args) -> Result<()> {
     let (unsigned, asked) = (files::read_json(&args.motion, "a motion")?, args.asked()?);
     let signed = (office.accept_as_issuer(&args.customer, unsigned, &asked)).await?;
-    files::write_json(&args.motion, &signed)?;
+    files::rewrite_json(&args.motion, &signed)?;
     if let Change::Amend(amendment) = &signed.edit.change {
         println!("{} has signed the motion to {amendment}.", args.customer);
     }

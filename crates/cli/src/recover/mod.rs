@@ -79,7 +79,7 @@ fn sign(args: &ProposalArgs, key: Option<&str>) -> Result<bool> {
             "{place} is not the admin key of any firm of that trust map"
         );
         proposal.file.signed = signer.approve(proposal.file.signed)?;
-        files::write_json(&args.restart, &proposal.file)?;
+        files::rewrite_json(&args.restart, &proposal.file)?;
     }
     match &proposal.missing_signers()[..] {
         [] => println!(

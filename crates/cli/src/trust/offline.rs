@@ -48,7 +48,7 @@ pub fn sign(args: &SignArgs) -> Result<ExitCode> {
     );
     if let Some(place) = &args.key {
         signed = Signer::open(place)?.approve(signed)?;
-        files::write_json(&args.edit, &signed)?;
+        files::rewrite_json(&args.edit, &signed)?;
     }
     signed
         .approvals

@@ -87,7 +87,7 @@ pub fn sign(home: &Home, args: &SignArgs) -> Result<Reply> {
                 signer.public().address()
             )
         })?;
-        files::write_json(&args.draft, &draft)?;
+        files::rewrite_json(&args.draft, &draft)?;
     }
     draft.show(&connection)
 }

@@ -153,10 +153,14 @@ impl Client {
     pub fn with_options(url: &str, options: ClientOptions) -> Result<Client, ClientError> {
         let bad_url = || {
             ClientError::Settings(format!(
-                "{url:?} is no node's URL; write it as http://host:port"
+                "{url:?} is no node's URL; write it as http://host:port, with no path"
             ))
         };
         let parts = url.parse::<Uri>().map_err(|_| bad_url())?.into_parts();
+        // A proxy may serve another network under a path than at its root.
+        if parts.path_and_query.is_some_and(|path| path != "/") {
+            return Err(bad_url());
+        }
         let (scheme, authority) = (
             parts.scheme.unwrap_or(Scheme::HTTP),
             parts.authority.ok_or_else(bad_url)?,

@@ -43,3 +43,6 @@ pub(crate) fn push_line(lines: &mut Vec<u8>, item: &impl serde::Serialize) {
     serde_json::to_writer(&mut *lines, item).expect("the API's types have only strings for keys");
     lines.push(b'\n');
 }
+
+/// For a reply that comes line by line. Without this header, nginx holds the lines back until its buffer is full.
+pub(crate) const UNBUFFERED: [(&str, &str); 1] = [("x-accel-buffering", "no")];

@@ -71,7 +71,7 @@ pub(crate) fn start(
     handle: Handle,
     answers: Arc<AnswerQueue>,
 ) -> Result<(), NodeError> {
-    config.check()?;
+    config.check(&tokens.borrow())?;
     let server = bind(config, tls)?;
     show_expiry(tls, &handle);
     let clients = Arc::new(Clients::new(&tokens.borrow_and_update(), handle.metrics()));

@@ -23,7 +23,7 @@ use crate::api::body::Upload;
 use crate::api::budget::Share;
 use crate::api::context::Context;
 use crate::api::failure::{Failure, InPath, InQuery};
-use crate::api::media::{Accepts, BYTES, LINES};
+use crate::api::media::{Accepts, BYTES, LINES, UNBUFFERED};
 use crate::api::payment_request::PaymentRequest;
 
 /// What a payment's line of a reply takes, and before that, the record of the payment and its status.
@@ -119,7 +119,12 @@ pub(super) async fn submit_many(
             },
         ))
     };
-    Ok(([(CONTENT_TYPE, accepts.or_plain_text(LINES))], body).into_response())
+    Ok((
+        [(CONTENT_TYPE, accepts.or_plain_text(LINES))],
+        UNBUFFERED,
+        body,
+    )
+        .into_response())
 }
 
 fn charge_for(api: &Context, payments: &[Result<Payment, Malformed>]) -> Result<(), Failure> {

@@ -211,10 +211,11 @@ fn utc(time_ms: u64) -> String {
 }
 
 /// The payer chooses a reference, and a spreadsheet would run one that begins like a formula. So it is shown as text
-/// only if it is plain, and otherwise in hexadecimal.
+/// only if it is plain, and otherwise in hexadecimal after `0x`. Text that begins so could pass for another reference.
 fn reference(bytes: &[u8]) -> String {
     let is_plain = |text: &&str| {
-        text.chars().next().is_none_or(char::is_alphanumeric)
+        !text.starts_with("0x")
+            && text.chars().next().is_none_or(char::is_alphanumeric)
             && text
                 .chars()
                 .all(|letter| letter.is_alphanumeric() || " #-./:_".contains(letter))

@@ -17,7 +17,7 @@ use utoipa::IntoParams;
 use crate::api::access::Permit;
 use crate::api::context::Context;
 use crate::api::failure::{Failure, InQuery};
-use crate::api::media::{Accepts, LINES, push_line};
+use crate::api::media::{Accepts, LINES, UNBUFFERED, push_line};
 use crate::handle::Unavailable;
 
 const HEARTBEAT: Duration = Duration::from_secs(5);
@@ -58,6 +58,7 @@ pub(super) async fn stream_ledgers(
     Ok((
         [(CONTENT_TYPE, accepts.or_plain_text(LINES))],
         [(CACHE_CONTROL, "no-store")],
+        UNBUFFERED,
         Body::from_stream(lines),
     )
         .into_response())

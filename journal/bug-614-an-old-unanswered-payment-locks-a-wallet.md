@@ -1,0 +1,13 @@
+# Bug 614: one unanswered payment locked a wallet
+
+**Who found it.** An independent test of the wallets and the SDK.
+
+**How it showed.** The wallet's nodes have forgotten any history. One `pay` times out, and is not asked again soon. The node says `unknown` for ever.
+Every later payment hangs, also after `resume`.
+
+**The cause.** A recorded payment kept its inputs until a node gave a final answer, and this one never got any.
+
+**The fix.** If a node refuses a payment or calls it `unknown`, the wallet asks that node for its time and then for the inputs. One that is unspent
+after the expiry means `expired`. If all are spent, that key gets an error which says that no node remembers, and other keys go on after a `resume`.
+
+**The test.** `tests/wallets/a_reservation_ends_with_its_payment.test.js`, which fails on release 0.2.0.
