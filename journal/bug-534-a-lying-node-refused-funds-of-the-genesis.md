@@ -1,0 +1,15 @@
+# Bug 534: a lying node caused a refusal of funds from the genesis
+
+**Who found it.** An independent test of suspected faults of gateways.
+
+**How it showed.** One node called a customer's output in the genesis spent, and the other was down. Her payment of 25 out of 700 got a final `insufficient_funds`.
+
+**The cause.** No ledger shows such an output, so the gateway asked nodes about it, and believed those that answered.
+
+**The fix.** The gateway signs the sweep from the genesis's own amount, and goes by whether its books have the credit. Nothing proves that someone else has spent the output, so that is believed only if all listed nodes say so, and there are at least two.
+
+**What is left.** Books that were upgraded from outputs have no record of sweeps before their base, so they still believe the nodes that answer. Closing that needs a proof of one output's spent bit, which no node gives.
+
+**The cost.** 8 more bytes of memory for each output in the genesis. With one listed node, a customer whose output a thief has spent gets `try_later` in place of `insufficient_funds`.
+
+**The test.** `payments_wait_for_an_output_of_the_genesis_just_until_its_sweep_is_posted_whatever_a_node_says`.
