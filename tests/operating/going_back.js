@@ -33,6 +33,7 @@ export async function backUp(it) {
     await it.stop(...STAYING);
     it.start(...STAYING);
     await it.untilVoting(...STAYING);
+    if (!it.nodes.gateway) return restart;
     await it.ok(`recover install ${restart} gw`);
     await it.stop("gateway");
     it.start("gateway");

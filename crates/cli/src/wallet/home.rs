@@ -54,6 +54,9 @@ pub struct Connection {
     pub rulebook: Rulebook,
     pub restarts: Restarts,
     rulebook_file: PathBuf,
+    /// How many of the rulebook's assets are of the genesis, or were proved during this command. The saved file may have
+    /// others from ledgers that a restart has given up, whose numbers now stand for other assets.
+    proved_assets: usize,
     maps: MapFile,
     _last_ledgers: LastLedgers,
 }
@@ -177,10 +180,11 @@ impl Home {
         let nodes = self.nodes(&settings)?;
         Ok(Connection {
             _last_ledgers: LastLedgers::recall(nodes.clone(), self.last_ledgers_file(&settings)),
-            // The file only saves asking again, so one that is missing or damaged is no error.
+            // The file only names assets while offline, so one that is missing or damaged is no error.
             rulebook: files::read_json(&rulebook_file, "a rulebook")
                 .unwrap_or_else(|_| genesis.rulebook()),
             rulebook_file,
+            proved_assets: genesis.assets.len(),
             restarts: self.restarts(&settings.network)?,
             nodes,
             maps: MapFile(self.path.join(format!("{}.maps.json", settings.network))),
@@ -247,18 +251,17 @@ impl Connection {
         let mut verifier = self.verifier(&self.firm)?;
         let rulebook = self.nodes.rulebook(&mut verifier).await?.rulebook;
         self.keep_map(&verifier)?;
-        if rulebook.assets.len() >= self.rulebook.assets.len() {
-            files::write_json(&self.rulebook_file, &rulebook)?;
-            self.rulebook = rulebook;
-        }
+        files::write_json(&self.rulebook_file, &rulebook)?;
+        self.proved_assets = rulebook.assets.len();
+        self.rulebook = rulebook;
         Ok(())
     }
 
-    /// Updates the rulebook, if any of `assets` is new to it.
+    /// Updates the rulebook, unless all of `assets` are proved.
     pub async fn learn_of(&mut self, assets: impl IntoIterator<Item = AssetId>) -> Result<()> {
         if assets
             .into_iter()
-            .any(|asset| self.rulebook.asset(asset).is_none())
+            .any(|asset| usize::from(asset) >= self.proved_assets)
         {
             self.update_rulebook().await?;
         }
@@ -273,9 +276,8 @@ impl Connection {
 
     pub async fn parse_asset(&mut self, code: &str) -> Result<AssetId> {
         let code = code.to_uppercase();
-        if self.rulebook.asset_id(&code).is_none() {
-            self.update_rulebook().await?;
-        }
+        let saved = self.rulebook.asset_id(&code);
+        self.learn_of([saved.unwrap_or(AssetId::MAX)]).await?;
         let assets = &self.rulebook.assets;
         self.rulebook.asset_id(&code).with_context(|| {
             let codes: Vec<&str> = assets.iter().map(|asset| &*asset.code).collect();
