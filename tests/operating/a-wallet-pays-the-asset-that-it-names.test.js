@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Firms, allNeed } from "./firms.js";
+import { Firms, allNeed, eventually } from "./firms.js";
 import { STAYING, backUp } from "./going_back.js";
 
 test("a wallet pays in the asset that it was told, though a restart has given that code another number", async (t) => {
@@ -18,6 +18,7 @@ test("a wallet pays in the asset that it was told, though a restart has given th
   await add("UGX", ["a", "b", "c"]);
   const lost = it.read(saved);
   await restart();
+  await eventually("the restart is in force", async () => (await it.get("a-1", "/v1/trust/map")).map?.firms.length === 2);
   for (const code of ["EUR", "UGX"]) await add(code, STAYING.map((name) => name[0]));
 
   // As in a wallet that has not been used since.
