@@ -176,3 +176,22 @@ test("commands are in the audit log, even with a file from before [compliance]",
   const logged = await firm.database.query("SELECT detail FROM audit WHERE action = 'ran a command' ORDER BY sequence");
   assert.deepEqual(logged.map(({ detail }) => JSON.parse(detail).command.split(" ")[1]), ["alarms", "rebuild"]);
 });
+
+test("a desk that a reload has struck declines no refund", async () => {
+  const desk = { remittances: 'desk_customer = "desk"\ndefault_desk = "east"' };
+  const firms = [create("sender", { remittances: 'default_desk = "west"' }, "north"), create("payee", desk, "east"), create("desk", desk, "west")];
+  const [north, east, west] = firms;
+  await Promise.all(firms.map((firm) => firm.setUp(firms)));
+  await Promise.all([north.addCustomer("ann", { name: "Ann" }, { USD: "100" }), east.addCustomer("bea")]);
+  for (const firm of [east, west]) {
+    await firm.addCustomer("desk", {}, { USD: "100000", KES: "100000" });
+    for (const [pair, rate] of [["USD/KES", "100"], ["KES/USD", "0.0098"]]) await firm.call("PUT", `/v1/rates/${pair}`, { rate });
+  }
+  await north.settle("/v1/remittances", { from: "ann", firm: "east", to: "bea", amount: "100", asset: "USD", payee_asset: "KES" });
+  const { reference } = await east.receiver.expect("remittance.received", () => true);
+  await edit(north.config, /^west = .*\n/m, "");
+  await reload(north.gateways[0], RELOADED);
+  await west.call("PUT", "/v1/rates/KES/USD", { rate: "1" });
+  const { body } = await east.send("POST", `/v1/remittances/${reference}/refund`, { payee_asset: "USD" }, { key: "refund" });
+  assert.ok(body.retry, JSON.stringify(body));
+});

@@ -1,12 +1,12 @@
 //! Writing the base with which an account's books begin, until the ledgers have one that is whole. That may be another copy's.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use trellis_books::records::{BaseName, Carried, Chunk};
+use trellis_books::records::{BaseName, Carried, Chunk, Record};
 use trellis_books::rows::Stage;
-use trellis_books::{Books, Decision, Reader, Request, Stop, Writer, post};
+use trellis_books::{Books, Decision, Logged, Reader, Request, Stop, Writer, post};
 use trellis_ledger::Ledger;
 
 use super::network::Network;
@@ -82,6 +82,28 @@ impl<'a> BaseWriter<'a> {
             self.write()?;
         }
         Ok(None)
+    }
+
+    /// All that a whole base carries. This writer must not have read any ledger yet.
+    pub async fn read_items(mut self, base: BaseName) -> Vec<Carried> {
+        let mut chunks = BTreeMap::new();
+        while chunks.len() < base.chunks as usize {
+            let ledger = self.ledgers.next().await;
+            for line in self.reader.read(&ledger).lines() {
+                if let Logged::Record {
+                    record: Some(Record::Base(chunk)),
+                    ..
+                } = line.logged
+                    && chunk.base == base
+                    && chunk.index < base.chunks
+                {
+                    chunks
+                        .entry(chunk.index)
+                        .or_insert_with(|| chunk.items.clone());
+                }
+            }
+        }
+        chunks.into_values().flatten().collect()
     }
 
     fn take(&mut self, ledger: &Ledger) -> Result<(), SetupError> {

@@ -135,20 +135,41 @@ impl Books {
 
     /// Adds each entry's reference as text, and how much of it has been refunded and can be.
     pub async fn with_refunds(&self, entries: Vec<Entry>) -> Reply<Vec<IncomingPayment>> {
-        let (ids, keys) = (
-            Vec::from_iter(entries.iter().map(id_of)),
-            self.keys().clone(),
-        );
+        let (mut ids, keys) = (Vec::new(), self.keys().clone());
+        for entry in &entries {
+            let id = id_of(entry).or(self.id_from_before_the_upgrade(entry).await?);
+            ids.push(id.map(|id| (id, entry.customer.clone())));
+        }
         let found = self.look(move |rows| {
-            Vec::from_iter(
-                ids.iter()
-                    .map(|id| refundable(&keys, &mut rows.tables, (*id)?)),
-            )
+            Vec::from_iter(ids.iter().map(|it| {
+                let (id, payee) = it.as_ref()?;
+                refundable(&keys, &mut rows.tables, *id, payee)
+            }))
         });
         let pairs = entries.into_iter().zip(found.await?);
         pairs
             .map(|(entry, it)| self.show_incoming(entry, it))
             .collect()
+    }
+
+    /// In those days only the payer's entry named a payment within the firm.
+    async fn id_from_before_the_upgrade(&self, entry: &Entry) -> Reply<Option<Incoming>> {
+        let (EntryKind::TransferReceived, None, Some(payer)) =
+            (entry.kind, &entry.payment, &entry.counterparty)
+        else {
+            return Ok(None);
+        };
+        let sql = "SELECT payment FROM posted_entries WHERE customer = $1 AND ledger = $2 AND ledger_payment = $3 AND payment IS NOT NULL";
+        let on_ledger = entry.ledger_payment.to_string();
+        let params = vec![
+            payer.as_str().into(),
+            entry.ledger.into(),
+            on_ledger.as_str().into(),
+        ];
+        let found: Option<(String,)> = self.database.read().await?.first(sql, params).await?;
+        Ok(found
+            .and_then(|(id,)| read_id("", &id))
+            .map(Incoming::Order))
     }
 
     fn show_incoming(&self, entry: Entry, found: Option<Refundable>) -> Reply<IncomingPayment> {
@@ -203,11 +224,17 @@ fn id_of(entry: &Entry) -> Option<Incoming> {
     }
 }
 
-fn refundable(keys: &Keys, tables: &mut Tables, payment: Incoming) -> Option<Refundable> {
+fn refundable(
+    keys: &Keys,
+    tables: &mut Tables,
+    payment: Incoming,
+    payee: &str,
+) -> Option<Refundable> {
     Some(match payment {
         Incoming::Order(id) => {
             let left = tables.left_of(Claim::RefundReceived(id));
             let order = tables.confirmed_order(id)?;
+            order.payee().filter(|it| it.as_str() == payee)?;
             let (request, hold) = match order.purpose {
                 Some(Purpose::Request(id)) => (Some(id), None),
                 Some(Purpose::Capture(id)) => (None, Some(id)),

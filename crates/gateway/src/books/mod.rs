@@ -77,7 +77,7 @@ pub use self::memory::Trust;
 use self::memory::{Progress, Proven, Sieve};
 pub use self::news::Happenings;
 pub use self::opening::{Opening, Owner};
-pub use self::payments::payee_in;
+pub use self::payments::{kind_of, payee_in};
 pub use self::refusals::{RefusalFilter, RefusalPage};
 pub use self::remittances::{
     Asker, Described, Disclosure, Draw, Inquiries, Inquiry, Offered, Offers, Price, Ration, Recall,

@@ -18,6 +18,17 @@ pub fn payee_in(to: &Destination) -> Option<String> {
     }
 }
 
+/// With the other firm, and the reference of the remittance that it refunds.
+pub fn kind_of(to: &Destination) -> (PaymentKind, Option<&trellis_books::Text>, Option<&trellis_books::Id>) {
+    match to {
+        Destination::Customer(_) | Destination::Address(_) => (PaymentKind::Payment, None, None),
+        Destination::Remittance { firm } => (PaymentKind::Remittance, Some(firm), None),
+        Destination::Refund { firm, of } => (PaymentKind::Refund, Some(firm), Some(of)),
+        Destination::Freeze { frozen: true, .. } => (PaymentKind::Freeze, None, None),
+        Destination::Freeze { frozen: false, .. } => (PaymentKind::Thaw, None, None),
+    }
+}
+
 impl Books {
     /// Refusals are left out.
     pub async fn show_payments(
@@ -89,13 +100,7 @@ fn show_order(
     progress: &Progress,
     told: Option<Particulars>,
 ) -> Payment {
-    let (kind, firm, refund_of) = match &order.to {
-        Destination::Customer(_) | Destination::Address(_) => (PaymentKind::Payment, None, None),
-        Destination::Remittance { firm } => (PaymentKind::Remittance, Some(firm), None),
-        Destination::Refund { firm, of } => (PaymentKind::Refund, Some(firm), Some(of)),
-        Destination::Freeze { frozen: true, .. } => (PaymentKind::Freeze, None, None),
-        Destination::Freeze { frozen: false, .. } => (PaymentKind::Thaw, None, None),
-    };
+    let (kind, firm, refund_of) = kind_of(&order.to);
     let details_lost = order.details.is_some() && told.is_none();
     let told = told.unwrap_or_default();
     let mut payment = Payment {

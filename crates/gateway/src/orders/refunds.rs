@@ -32,10 +32,16 @@ impl Orders {
         check_details(&told.details)?;
         let find = || async {
             let found = self.books.look(move |rows| {
-                let order = rows.tables.confirmed_order(of)?;
-                order
-                    .is_refundable_within_firm()
-                    .then_some((order.payee()?.clone(), order.clone()))
+                let order = rows.tables.confirmed_order(of)?.clone();
+                // A base that an earlier version wrote does not say whom a phone number stood for.
+                let payee = rows
+                    .tables
+                    .customers
+                    .get(order.payee()?)?
+                    .profile
+                    .id
+                    .clone();
+                order.is_refundable_within_firm().then_some((payee, order))
             });
             let why = "no customer has received that payment from another, or it is a refund";
             found.await?.ok_or_else(|| ErrorCode::NotFound.because(why))

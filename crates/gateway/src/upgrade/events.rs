@@ -83,7 +83,7 @@ impl Tail<'_> {
             may_be_remittance: None,
             details: told.details,
             ivms101: told.ivms101,
-            details_lost: false,
+            details_lost: announced.is_some_and(|it| it.particulars.is_none()),
         }
     }
 
@@ -96,6 +96,7 @@ impl Tail<'_> {
         let (row, assets) = (row.clone(), &self.assets);
         let (subject, told) = (subject_of(kind, &row), Told::read(row.particulars.as_ref()));
         let shown = model::Payment {
+            details_lost: row.payee.is_empty(),
             payment_request: None,
             hold: None,
             id: row.id,
@@ -117,7 +118,6 @@ impl Tail<'_> {
             fee: told.fee.map(|fee| assets.format(row.paid.asset, fee)),
             details: told.particulars.details,
             ivms101: told.particulars.ivms101,
-            details_lost: false,
         };
         self.report(kind, &subject, time_ms, shown);
     }

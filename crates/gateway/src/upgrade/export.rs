@@ -1,6 +1,6 @@
 //! The old books as the items of a base, and the personal details that those name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use serde_json::json;
 use trellis_books::records::{
@@ -23,6 +23,9 @@ const CUSTOMERS: &str = "SELECT * FROM old_customers LEFT JOIN old_controls ON c
 const RECEIVED: &str = "SELECT paid.*, particulars,
     (SELECT MAX(review) FROM old_entries AS it WHERE (it.customer, it.ledger, it.reference, it.firm) = (paid.customer, paid.ledger, paid.reference, paid.firm)) AS review
     FROM old_announcements AS paid LEFT JOIN old_particulars USING (reference) WHERE ledger IS NOT NULL";
+/// The old books kept a payee as the request named it, and only its entry says which customer that was.
+const PAYEES: &str =
+    "SELECT ledger_payment, customer FROM old_entries WHERE kind = 'transfer_received'";
 /// The old program counted them toward limits only as it resumed.
 const UNKNOWN_SPENDS: &str = "SELECT ledger_payment, customer, asset, amount, close_time_ms, reference,
     COALESCE(ledger > (SELECT doubted_ledger FROM old_progress), false) AS is_uncounted FROM old_entries WHERE kind = 'unknown_spend'";
@@ -39,11 +42,17 @@ pub struct Export<'a> {
     pub items: Vec<Carried>,
     pub details: Vec<DetailsRow>,
     pub losses: Losses,
+    /// Of the payments within the firm, by their ids on the ledger.
+    payees: HashMap<String, String>,
 }
 
 impl<'a> Export<'a> {
     pub async fn read(session: &mut Session, tail: &'a Tail<'a>) -> Result<Export<'a>> {
+        let mut payees = HashMap::from_iter(all(session, PAYEES).await?);
+        let added = (tail.added.entries.iter()).filter(|it| it.kind == EntryKind::TransferReceived);
+        payees.extend(added.map(|it| (it.ledger_payment.to_string(), it.customer.clone())));
         let mut export = Export {
+            payees,
             tail,
             items: Vec::new(),
             details: Vec::new(),
@@ -224,8 +233,10 @@ impl<'a> Export<'a> {
             self.items.push(Carried::Answer(payment, answer.into()));
             return Ok(());
         };
-        let (to, Told { particulars, fee }) =
-            (destination(&row)?, Told::read(row.particulars.as_ref()));
+        let (to, Told { particulars, fee }) = (
+            destination(&row, self.payees.get(&row.ledger_payment.to_string()))?,
+            Told::read(row.particulars.as_ref()),
+        );
         if let (Destination::Refund { of, .. }, Some(_)) = (&to, row.ledger) {
             self.items.push(Carried::Claim(Claim::RefundSent(*of)));
         }
@@ -351,7 +362,7 @@ impl<'a> Export<'a> {
             .iter()
             .filter(|it| it.kind == EntryKind::UnknownSpend);
         let mut known = all::<rows::UnknownSpend>(session, UNKNOWN_SPENDS).await?;
-        let false_spends = &tail.rereading.false_spends;
+        let false_spends = &tail.misread.false_spends;
         known.retain(|it| !false_spends.contains(&(it.ledger_payment, it.customer.clone())));
         for it in known.into_iter().chain(added.map(Into::into)) {
             if let Some(Ok(returned)) = it.reference.get(32..).map(id) {
@@ -406,8 +417,11 @@ impl<'a> Export<'a> {
     }
 }
 
-/// The old books kept a payee as the request named it. A phone number goes in the details, and in no record.
-fn destination(row: &Payment) -> Result<Destination> {
+/// A phone number goes in the details, and in no record.
+fn destination(row: &Payment, payee: Option<&String>) -> Result<Destination> {
+    if let (PaymentKind::Payment, Some(customer)) = (row.kind, payee) {
+        return Ok(Destination::Customer(text(customer)?));
+    }
     let (firm, address) = (
         label(row.firm.as_deref()),
         row.payee.parse::<Address>().ok().map(|it| it.0),

@@ -33,7 +33,7 @@ const COPIES: [&str; 4] = [
 /// Up to the base's `ledger`. Posting makes all that comes after.
 pub async fn convert(session: &mut Session, tail: &Tail<'_>, ledger: u64) -> Result<()> {
     session.execute(ENTRIES, vec![ledger.into()]).await?;
-    for (payment, customer) in &tail.rereading.false_spends {
+    for (payment, customer) in &tail.misread.false_spends {
         let sql = "DELETE FROM posted_entries WHERE customer = $1 AND ledger_payment = $2";
         let params = vec![
             customer.as_str().into(),

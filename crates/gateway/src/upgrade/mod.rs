@@ -7,7 +7,7 @@
 //! | Set the old tables aside | `schema` | No old program runs, and the tables never change again |
 //! | Follow the ledgers that the books lack, and sweep | `tail`, `sweeping` | That was only in memory, and is done again |
 //! | Write the base | `export` | The next start finds it, or writes another |
-//! | Convert history, and drop the old tables | `history` | The books load the base like any empty ones |
+//! | Convert history, and drop the old tables | `hindsight`, `history` | The books load the base like any empty ones |
 //!
 //! The sweep comes before the base because it ends every old copy's power to pay. Books that have then seen no spend but
 //! their own know of every key that has paid.
@@ -16,8 +16,10 @@ mod context;
 mod doubts;
 mod events;
 mod export;
+mod hindsight;
 mod history;
 mod losses;
+mod misread;
 mod rereading;
 mod reviews;
 mod rows;
@@ -32,6 +34,7 @@ use trellis_client::Client;
 pub use self::context::IfInDoubt;
 use self::context::Upgrade;
 use self::export::Export;
+use self::hindsight::Hindsight;
 use self::losses::Losses;
 use self::tail::Tail;
 use crate::account::{self, BaseWriter, Beginning, Network};
@@ -123,10 +126,19 @@ impl Upgrade<'_> {
         };
         tracing::info!(ledger = base.ledger, "the account has its base");
 
+        let items = match tail.ledger == base.ledger {
+            true => Vec::new(),
+            false => {
+                BaseWriter::new(&self.network, &self.seeds, &self.opening)
+                    .read_items(base)
+                    .await
+            }
+        };
         let mut session = schema::lock(self.database).await?;
         if tail.ledger > base.ledger {
             tail = Tail::load(&mut session, self).await?;
         }
+        tail.learn(Hindsight::new(&mut session, items).await?);
         tail.advance_to(base.ledger).await?;
         // Not before, since an old gateway that still runs would write to those new tables that have old names.
         session.migrate().await?;

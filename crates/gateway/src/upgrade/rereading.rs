@@ -4,63 +4,13 @@
 //! debits a customer when the true owner of such a number spends it. The outputs of those ledgers are therefore taken from the
 //! ledgers, and the old books only say which credits they have entered.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
-use trellis_ledger::{AssetId, Freeze, Hash, Ledger, PublicKey};
+use trellis_ledger::Ledger;
 
+use super::misread::Entered;
 use super::tail::{Applied, Tail};
-use crate::database::{Cell, Result, Session};
-
-const ENTRIES: &str =
-    "SELECT ledger_payment, customer, asset, ledger, place, kind = 'unknown_spend' AS is_unknown_spend,
-    (SELECT id FROM old_reviews WHERE id = review AND state <> 'allowed') AS open_review
-    FROM old_entries WHERE ledger > $1";
-const PAYMENTS: &str = "SELECT ledger_payment FROM old_payments WHERE ledger > $1";
-
-#[derive(sqlx::FromRow)]
-struct Entered {
-    #[sqlx(try_from = "Cell")]
-    ledger_payment: Hash,
-    customer: String,
-    #[sqlx(try_from = "Cell")]
-    asset: AssetId,
-    #[sqlx(try_from = "Cell")]
-    ledger: u64,
-    #[sqlx(try_from = "Cell")]
-    place: u32,
-    is_unknown_spend: bool,
-    open_review: Option<String>,
-}
-
-/// What the old books made of those ledgers.
-#[derive(Default)]
-pub struct Rereading {
-    entered: HashMap<Hash, Vec<Entered>>,
-    /// The ledgers and places of those entries.
-    places: HashSet<(u64, u32)>,
-    /// The books' own payments, by their ids on the ledger.
-    made: HashSet<String>,
-    /// The last order about each address so far, with its payment and its place there.
-    freezes: BTreeMap<(AssetId, PublicKey), (Hash, usize, Freeze)>,
-    /// Payments that were entered as a customer's unknown spend, and which that customer's key did not sign.
-    pub false_spends: HashSet<(Hash, String)>,
-}
-
-impl Rereading {
-    pub async fn load(session: &mut Session, after: u64) -> Result<Rereading> {
-        let mut it = Rereading::default();
-        for row in session
-            .query::<Entered>(ENTRIES, vec![after.into()])
-            .await?
-        {
-            it.places.insert((row.ledger, row.place));
-            it.entered.entry(row.ledger_payment).or_default().push(row);
-        }
-        let made: Vec<(String,)> = session.query(PAYMENTS, vec![after.into()]).await?;
-        it.made.extend(made.into_iter().map(|(id,)| id));
-        Ok(it)
-    }
-}
+use crate::database::Result;
 
 impl Tail<'_> {
     pub(super) fn reread(&mut self, ledger: &Ledger, leaves: &[Applied]) -> Result<()> {
@@ -69,7 +19,7 @@ impl Tail<'_> {
         let believed = Vec::from_iter(self.outputs.extract_if(numbers, |_, _| true));
         for &(mut leaf) in leaves {
             // The old program counted places without the transfers too.
-            if self.rereading.places.contains(&(self.ledger, leaf.place)) {
+            if self.misread.places.contains(&(self.ledger, leaf.place)) {
                 leaf.place += leaves.len() as u32;
             }
             self.reread_leaf(leaf)?;
@@ -84,7 +34,7 @@ impl Tail<'_> {
     }
 
     fn reread_leaf(&mut self, leaf: Applied) -> Result<()> {
-        let (signers, old) = (self.signers_of(leaf.payment), &mut self.rereading);
+        let (signers, old) = (self.signers_of(leaf.payment), &mut self.misread);
         for (place, order) in leaf.payment.freezes().into_iter().enumerate() {
             (old.freezes).insert((order.asset, order.owner), (leaf.id, place, order));
         }
@@ -115,13 +65,13 @@ impl Tail<'_> {
 
     /// After the old books' last ledger.
     pub(super) fn end_rereading(&mut self) {
-        for (whose, (payment, place, order)) in std::mem::take(&mut self.rereading.freezes) {
+        for (whose, (payment, place, order)) in std::mem::take(&mut self.misread.freezes) {
             if self.frozen.contains(&whose) != order.frozen {
                 self.take_freeze(payment, place, order);
             }
         }
         // A credit under review that only seemed spent has not been returned.
-        let debited = HashSet::<_>::from_iter(self.rereading.false_spends.iter().map(|it| &it.1));
+        let debited = HashSet::<_>::from_iter(self.misread.false_spends.iter().map(|it| &it.1));
         let outputs = self.outputs.values();
         let theirs = outputs.filter(|it| debited.contains(&self.holders[&it.address.0].id));
         self.locked

@@ -7,8 +7,9 @@ use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Freeze, Hash, PaymentView, PublicKey};
 
 use super::context::Upgrade;
+use super::hindsight::Hindsight;
 use super::losses::Losses;
-use super::rereading::Rereading;
+use super::misread::Misread;
 use super::rows::{
     self, Amount, Announcement, Entry, Event, Holder, Output, Payment, Pending, all, unexpected,
 };
@@ -37,7 +38,8 @@ pub struct Tail<'a> {
     posted: (u64, Option<String>),
     /// The bulk deposits up to there that they had yet to credit.
     deferred: HashSet<String>,
-    pub(super) rereading: Rereading,
+    pub(super) misread: Misread,
+    hindsight: Hindsight,
     rulebook: Hash,
     pub assets: Assets,
     pub ledger: u64,
@@ -130,7 +132,8 @@ impl<'a> Tail<'a> {
             upgrade,
             posted: (last.unsigned_abs(), hash),
             deferred: deferred.into_iter().map(|(id, _)| id).collect(),
-            rereading: Rereading::load(session, upgrade.before_accounts).await?,
+            misread: Misread::load(session, upgrade.before_accounts).await?,
+            hindsight: Hindsight::default(),
             rulebook: network.genesis.rulebook().hash(),
             assets: Assets::new(all(session, "SELECT * FROM old_assets ORDER BY asset").await?),
             ledger,
@@ -158,6 +161,11 @@ impl<'a> Tail<'a> {
             unknown_spend: None,
             ledgers: Ledgers::after(network.config, network.nodes, ledger, trust),
         })
+    }
+
+    pub fn learn(&mut self, mut hindsight: Hindsight) {
+        self.holders.extend(hindsight.holders.drain());
+        self.hindsight = hindsight;
     }
 
     pub async fn advance_to(&mut self, ledger: u64) -> Result<(), SetupError> {
@@ -268,7 +276,12 @@ impl<'a> Tail<'a> {
         self.overtaken
             .extend(spent.iter().filter_map(|it| it.held_by.clone()));
         let mut nets = self.add_outputs(applied, &spent);
-        let own = self.pending.remove(&applied.id).unwrap_or_default();
+        let pending = self.pending.remove(&applied.id).unwrap_or_default();
+        let mut own = Vec::from_iter(pending.into_iter().map(|it| it.payment));
+        let was_pending = !own.is_empty();
+        if !was_pending {
+            own = (self.hindsight.payments.remove(&applied.id)).unwrap_or_default();
+        }
         if self.is_sweep(payment, &nets) && own.is_empty() {
             for (whose, net) in nets {
                 *self.swept.entry(whose).or_default() += net.unsigned_abs() as u64;
@@ -282,25 +295,26 @@ impl<'a> Tail<'a> {
         }
         nets.retain(|_, amount| *amount != 0);
         self.enter_all(applied, nets, &own)?;
-        own.into_iter()
-            .for_each(|it| self.settle(it.payment, PaymentStatus::Confirmed));
+        for payment in own {
+            match was_pending {
+                true => self.settle(payment, PaymentStatus::Confirmed),
+                false => self.report_payment(&payment),
+            }
+        }
         Ok(())
     }
 
-    /// `own` are the pending payments that it is.
+    /// `own` are the firm's payments that it is.
     pub(super) fn enter_all(
         &mut self,
         applied: Applied,
         nets: Nets,
-        own: &[Pending],
+        own: &[Payment],
     ) -> database::Result<()> {
         let (payment, entered) = (applied.payment, self.added.entries.len());
         let signers = self.signers_of(payment);
         for ((customer, asset), amount) in nets {
-            let own = own
-                .iter()
-                .map(|it| &it.payment)
-                .find(|it| it.customer == customer);
+            let own = own.iter().find(|it| it.customer == customer);
             let payer = signers.first().filter(|_| payment.signers().len() == 1);
             let first_signer = payment
                 .signers()
@@ -382,7 +396,15 @@ impl<'a> Tail<'a> {
     }
 
     fn enter(&mut self, applied: Applied, mut entry: Entry) {
-        let announced = self.take_announcement(applied.payment, &mut entry);
+        let announced = (self.take_announcement(applied.payment, &entry))
+            .or_else(|| self.hindsight.take_announcement(applied.payment, &entry));
+        if let Some(it) = &announced {
+            entry.firm = Some(it.firm.clone());
+            entry.kind = match it.refund_of {
+                Some(_) => EntryKind::RefundReceived,
+                None => EntryKind::RemittanceReceived,
+            };
+        }
         self.quarantine(&mut entry, announced.as_ref());
         self.report_entry(&entry, announced.as_ref());
         let review = entry.review.clone();
@@ -406,11 +428,7 @@ impl<'a> Tail<'a> {
 
     /// Anyone can copy a reference. So a credit is a remittance only if it is just what was announced, from the announced
     /// payer, with nothing in return, and only once.
-    fn take_announcement(
-        &mut self,
-        payment: PaymentView,
-        entry: &mut Entry,
-    ) -> Option<Announcement> {
+    fn take_announcement(&mut self, payment: PaymentView, entry: &Entry) -> Option<Announcement> {
         let announced = self.unpaid.get(&entry.reference)?;
         let is_payee = |key| {
             self.holders
@@ -437,11 +455,6 @@ impl<'a> Tail<'a> {
         {
             return None;
         }
-        entry.firm = Some(announced.firm.clone());
-        entry.kind = match announced.refund_of {
-            Some(_) => EntryKind::RefundReceived,
-            None => EntryKind::RemittanceReceived,
-        };
         self.unpaid.remove(&entry.reference)
     }
 

@@ -2,6 +2,7 @@
 //! index by customer: the audit log, and whom partners asked about. Those are gone through here, a page at a time, so that no
 //! payment waits. A restored database posts the erasure again, and so does this again too. A rebuild, which keeps both logs, does not.
 
+mod old_webhooks;
 mod redaction;
 
 use std::convert::Infallible;
@@ -136,6 +137,7 @@ impl Unfinished {
             let sql = "UPDATE erasures SET phones = $3, done_entry = $4 WHERE customer = $1 AND ledger = $2";
             return session.execute(sql, params).await;
         }
+        old_webhooks::redact(session, &self.customer, &self.phones).await?;
         for phone in self.phones.split(' ') {
             let sql =
                 "DELETE FROM inquiries WHERE customer = $1 OR (customer IS NULL AND payee = $2)";

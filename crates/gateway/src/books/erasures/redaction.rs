@@ -7,7 +7,7 @@ use serde_json::Value;
 use crate::model::{AuditEntry, check_id, is_phone};
 use crate::typed::{has_phone, readings};
 
-const ERASED: &str = "(erased)";
+pub const ERASED: &str = "(erased)";
 /// The fields that name one of the firm's customers.
 const PARTIES: [&str; 6] = ["id", "customer", "from", "to", "payee", "owner"];
 /// The fields that describe one.
