@@ -53,8 +53,7 @@ enum Command {
         config: PathBuf,
         /// Who it is for
         name: String,
-        /// Some of: read, customers, pay, desk, office, review, issuer, metrics, erase, treasury
-        #[arg(required = true)]
+        #[arg(required = true, help = format!("Some of: {}", Scope::ALL.map(|it| it.to_string()).join(", ")))]
         scopes: Vec<Scope>,
     },
     /// Create or change customers from CSV with the columns id, phone, name and accepts_remittances, and print their addresses
@@ -393,4 +392,20 @@ fn start_log() {
         .with(lines.with_target(false))
         .with(filter)
         .init();
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Subcommand;
+
+    use super::{Command, Scope};
+
+    #[test]
+    fn the_help_lists_every_scope() {
+        let mut commands = Command::augment_subcommands(clap::Command::new("gateway"));
+        let help = commands.find_subcommand_mut("token").unwrap().render_help();
+        for scope in Scope::ALL {
+            assert!(help.to_string().contains(&scope.to_string()), "{scope}");
+        }
+    }
 }

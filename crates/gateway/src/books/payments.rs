@@ -19,7 +19,13 @@ pub fn payee_in(to: &Destination) -> Option<String> {
 }
 
 /// With the other firm, and the reference of the remittance that it refunds.
-pub fn kind_of(to: &Destination) -> (PaymentKind, Option<&trellis_books::Text>, Option<&trellis_books::Id>) {
+pub fn kind_of(
+    to: &Destination,
+) -> (
+    PaymentKind,
+    Option<&trellis_books::Text>,
+    Option<&trellis_books::Id>,
+) {
     match to {
         Destination::Customer(_) | Destination::Address(_) => (PaymentKind::Payment, None, None),
         Destination::Remittance { firm } => (PaymentKind::Remittance, Some(firm), None),

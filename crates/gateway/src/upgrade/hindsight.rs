@@ -3,7 +3,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use trellis_books::records::{Answer, Carried, Destination, Progress, Received, Source, Status};
+use trellis_books::records::{Answer, Carried, Progress, Received, Source, Status};
 use trellis_books::{Id, Money, Text};
 use trellis_client::api::Address;
 use trellis_ledger::{Hash, PaymentView, PublicKey};
