@@ -48,3 +48,8 @@ Medians of 100 requests, from `node gateway/list_load.js` on PostgreSQL and six 
 
 Paying another firm's expired request got `partner_unavailable`. The payee's firm went by its last ledger, which on a resting network is seconds old. It sent an authorization that had
 already expired, and the sender waited out its 10 s. Now that firm first waits for a ledger that is past the expiry, if that is less than 0.7 s away. A slower ledger can still lose that race.
+
+## A request that expires while it is being paid
+
+The wait of 0.7 s above lost the race to a slow ledger, to screening, and to a slow desk. The payee's firm now authorizes first. If the request expires within the 5 s of that authorization, it answers only once the request is paid or a ledger is past its expiry.
+`tests/gateway/slow_partners.test.js` shows it with a slow desk. A partner that keeps making offers which it never pays can still hold up a request whose code it has.

@@ -5,9 +5,11 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
-import { frontOf, gate, outcome } from "./partner_firms.js";
+import { beneficiaryOf, frontOf, gate, outcome, person, stallScreening } from "./partner_firms.js";
 import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork } from "./processes.js";
+import { SETBACKS } from "./setbacks.js";
 
 /** Longer than an authorization lasts. */
 const SLOW_SCREENING_MS = 6_000;
@@ -19,7 +21,7 @@ before(async () => {
   const firm = (name, options) => new Firm(site, network, name, sqliteFile(site, name), options);
   north = firm("north", { remittances: 'default_desk = "south"' });
   east = firm("east", { remittances: 'phone_prefixes = ["+254"]\nlimits = { look_ups_per_day = 10 }', screens: true });
-  south = firm("south", { remittances: 'desk_customer = "desk"' });
+  south = firm("south", { remittances: 'desk_customer = "desk"', screens: true });
   [toEast, toSouth] = await Promise.all([east, south].map((it) => frontOf(site, it)));
   await Promise.all([north.setUp([north, toEast, toSouth]), east.setUp([north]), south.setUp([north])]);
   await Promise.all([north.addCustomer("ann", {}, { USD: "100" }), south.addCustomer("desk", {}, { KES: "100000" }), east.addCustomer("bea", { name: "Bea", phone: "+254700000001" })]);
@@ -64,6 +66,30 @@ test("a copy that has waited out another's transfer does not wait as long again 
   assert.deepEqual([await first, second].map(outcome), Array(2).fill("partner_unavailable"));
 });
 
+test("a request that expires between its authorization and the desk's is answered as no longer open", async () => {
+  const { quote, amount } = await north.settle("/v1/quotes", { received_amount: "90", asset: "USD", payee_asset: "KES" });
+  const { id, qr } = await east.settle("/v1/payment-requests", { to: "bea", amount: "90", asset: "KES", expires_in_s: 3 });
+  const stalled = stallScreening(south, "payment.proposed");
+  const paying = north.send("POST", "/v1/payment-requests/pay", { from: "ann", qr, amount, asset: "USD", quote }, { key: id });
+  await east.receiver.expect("payment_request.expired", (it) => it.id === id);
+  stalled.then((allow) => allow());
+  assert.equal(outcome((await paying).body), "no_longer_open");
+});
+
+test("a webhook that went out before its payee's name came never changes, and the payment has the name", async (t) => {
+  const silence = gate();
+  t.mock.method(toEast, "handle", (_, passOn) => passOn().finally(() => silence));
+  const sending = sendOnce("nameless", { payee_asset: "USD" });
+  const { id } = await north.receiver.expect("payment.confirmed", (it) => it.idempotency_key === "nameless");
+  silence.open();
+  await Promise.all([sending, eventually("the name has come", async () => beneficiaryOf(await north.call("GET", `/v1/payments/${id}`)))]);
+  await eventually("all webhooks are taken", async () => (await north.call("GET", "/v1/status")).pending_webhooks === 0);
+  const calls = t.mock.method(north.receiver, "answer").mock;
+  await north.call("POST", "/v1/webhooks/replay", { since_ms: 0 });
+  await eventually("it comes again", () => north.receiver.faults.length || calls.calls.some((it) => it.arguments[0].data.id === id));
+  assert.deepEqual(north.receiver.faults, []);
+});
+
 test("an exchange is paid although the payee's firm screens for longer than the desk's authorization lasts", async (t) => {
   t.mock.method(east.receiver, "screen", ({ type }) => sleep(type === "remittance.proposed" ? SLOW_SCREENING_MS : 0, { verdict: "allow" }));
   let tries = 0;
@@ -88,4 +114,14 @@ test("a firm has no net position with itself", async () => {
   for (const more of [{ firm: "north", to: "ben" }, {}]) await north.settle("/v1/remittances", { ...EXCHANGE, ...more });
   const { positions } = await north.call("GET", `/v1/days/${new Date().toISOString().slice(0, 10)}/positions`);
   assert.deepEqual(positions.map((it) => it.firm), ["east"]);
+});
+
+knownBug(419, test)("after the sender's restore, the payee's firm cannot name another beneficiary", async () => {
+  await east.addCustomer("nameless");
+  const goBack = await SETBACKS["a backup"](north);
+  const { id } = await north.settle("/v1/remittances", { ...EXCHANGE, to: "nameless" });
+  await east.database.execute(`UPDATE personal_details SET beneficiary = '${JSON.stringify(person("Someone Else"))}' WHERE customer = 'nameless'`);
+  await goBack();
+  const restored = await eventually("the details are back", () => north.call("GET", `/v1/payments/${id}`).then((it) => it.ivms101 && it));
+  assert.equal(beneficiaryOf(restored), undefined);
 });

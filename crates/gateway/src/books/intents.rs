@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use trellis_books::records::ReviewState;
+use tokio::time::timeout;
+use trellis_books::records::{Reason, ReviewState};
 use trellis_books::rows::{Incoming, Intended, IntentState};
-use trellis_books::{Id, Tables, Text};
+use trellis_books::{AUTHORIZATION_MS, Id, Tables, Text};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Books;
@@ -20,9 +21,6 @@ use crate::model::{
     Day, Hold, HoldStatus, IntentKind, PaidBy, Qr, RequestToPay, RequestToPayStatus,
     ScannedRequest, incoming_id, name_of,
 };
-
-/// About how long an authorization takes to reach a ledger.
-const SETTLING_TIME: Duration = Duration::from_millis(700);
 
 /// A payment request must meet all that is given.
 #[derive(Deserialize, IntoParams)]
@@ -140,16 +138,25 @@ impl Books {
         self.find_in_the_present(find).await
     }
 
-    /// If a payment request is at its end by the clock, this waits until the books show it as past that. On a resting network
-    /// they are seconds behind, so the writer would authorize a payment that can never settle, and the payer would hear nothing.
+    /// For a payment request whose payment has just been authorized. If it could expire before that settles, this waits to see,
+    /// since the payer would otherwise hear nothing.
     pub async fn see_out_request(&self, id: Id) -> Reply<()> {
-        let expires_ms = self.intent(IntentKind::Request, id).await?.expires_ms();
-        let left = Duration::from_millis(expires_ms.saturating_sub(now_ms()));
-        if left < SETTLING_TIME && self.postings().borrow().close_time_ms < expires_ms {
-            tokio::time::sleep(left).await;
-            self.await_the_present().await?;
+        let mut postings = self.in_memory();
+        loop {
+            let close_time_ms = postings.borrow_and_update().close_time_ms;
+            let row = self.intent(IntentKind::Request, id).await?;
+            let left_ms = row.expires_ms().saturating_sub(now_ms());
+            if left_ms > AUTHORIZATION_MS || matches!(row.state, IntentState::Paid(_)) {
+                return Ok(());
+            } else if close_time_ms > row.expires_ms() {
+                return Err(Reason::NoLongerOpen.into());
+            } else if timeout(Duration::from_millis(left_ms), postings.changed())
+                .await
+                .is_err()
+            {
+                self.await_the_present().await?;
+            }
         }
-        Ok(())
     }
 
     /// Up to `most` that are open, and have expired by that close time.

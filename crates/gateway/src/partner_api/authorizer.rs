@@ -114,6 +114,11 @@ impl Authorizer {
                     .await?,
             ),
         };
+        if let (Some(Decision::Done), Some(request)) =
+            (sent, welcome.as_ref().and_then(|it| it.credit.request))
+        {
+            self.books.see_out_request(request).await?;
+        }
         let described = welcome.map(|it| (it.described, it.disclosure));
         match (sent, described) {
             (None, _) => Ok(Acceptance::PriceChanged),

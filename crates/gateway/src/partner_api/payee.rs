@@ -171,10 +171,7 @@ impl Payees {
                 .read(&announcement.payee)
                 .map_err(as_unknown_payee)?;
             request = Some(id);
-            self.books
-                .see_out_request(id)
-                .await
-                .map_err(as_unknown_payee)?;
+
             (
                 Source::Remittance { senders_id },
                 (self.payee_of(firm, id).await?, Disclosure::Now, None),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, SetOnce, mpsc};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trellis_books::records::{Answer, Cancellation, Status};
 use trellis_books::rows::Answered;
 use trellis_books::{Authority, Id, Placement, Premise, Request, Text};
@@ -284,6 +284,7 @@ impl Remittances {
         reference: Id,
     ) -> Result<(), Objection> {
         let desk = plan.exchange.as_ref().map(|it| it.desk.as_str());
+        let deadline = Instant::now() + SILENCE;
         let parties = [Some(plan.firm.as_str()), desk.filter(|it| *it != plan.firm)];
         let parties = parties.map(|firm| firm.filter(|it| *it != self.books.firm()));
         let is_slow = |firm: &&str| {
@@ -316,7 +317,9 @@ impl Remittances {
             if answer.is_ok() {
                 let _ = first_answered.set(());
             }
-            self.heed(plan, reference, firm, answer).await
+            // A name that comes later could change a webhook that has been sent, so it is left to a recall.
+            let heeded = timeout_at(deadline, self.heed(plan, reference, firm, answer));
+            heeded.await.unwrap_or(Ok(()))
         };
         tokio::try_join!(to(parties[0]), to(parties[1])).map(drop)
     }
@@ -342,7 +345,7 @@ impl Remittances {
             }
             Ok(Acceptance::NamedOncePaid) => {
                 tokio::select! {
-                    _ = timeout(SILENCE, self.describe_once_paid(plan, reference)) => {}
+                    _ = self.describe_once_paid(plan, reference) => {}
                     _ = plan.abandoned.wait() => {}
                 }
                 return Ok(());

@@ -18,7 +18,7 @@ pub use self::offers::{Offered, Offers};
 pub use self::owners::{issuers_order_id, owner_of_credit, redemption_id};
 pub use self::rates::{Price, Tariff};
 pub use self::rations::{Draw, Ration, Told};
-pub use self::recalls::{Lost as Recall, Recalled, Sought, being_recalled};
+pub use self::recalls::{Lost as Recall, Recalled, Sought, being_recalled, named_late};
 use crate::database::{Result, Session};
 
 /// Part of the transaction that posts.

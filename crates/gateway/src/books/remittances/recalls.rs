@@ -29,6 +29,10 @@ const FIRST_PAUSE_MS: u64 = 1_000;
 const MOST_DOUBLINGS: u64 = 15;
 /// How long a webhook or a review waits for details, before it goes on without them.
 const AWAITED_MS: u64 = 15_000;
+/// A payee's name that comes later than this may have missed its webhook, which must stay as it was. So its row stays, and is
+/// due [`NEVER`].
+const LATE_MS: u64 = AWAITED_MS - 2_000;
+const NEVER: u64 = i64::MAX as u64;
 
 /// SQL for whether the database has all details of the row `lost`. They can come while its ledger is being saved, or later.
 fn is_whole(lost: &str) -> String {
@@ -155,25 +159,35 @@ pub(super) async fn note_lost(
 
 /// Those of `transfers` whose details are worth waiting for.
 pub async fn being_recalled(session: &mut Session, transfers: Vec<Hash>) -> Result<HashSet<Hash>> {
+    let is_recent = |it: &Lost| it.noted_ms.abs_diff(now_ms()) < AWAITED_MS;
+    let still = format!("AND NOT ({})", is_whole("recalls"));
+    with_recalls(session, transfers, &still, is_recent).await
+}
+
+/// Those of `transfers` whose webhooks leave out the payee's name, since that came too late for their first call.
+pub async fn named_late(session: &mut Session, transfers: Vec<Hash>) -> Result<HashSet<Hash>> {
+    with_recalls(session, transfers, "", |it| it.due_ms == NEVER).await
+}
+
+async fn with_recalls(
+    session: &mut Session,
+    transfers: Vec<Hash>,
+    condition: &str,
+    test: impl Fn(&Lost) -> bool,
+) -> Result<HashSet<Hash>> {
     let reference = |transfer: &Hash| Id::of(*transfer).to_string();
     let by_reference = Key {
         column: "reference",
         ..RECALL
     };
-    let (references, still) = (
-        transfers.iter().map(reference).collect(),
-        format!("AND NOT ({})", is_whole("recalls")),
-    );
+    let references = transfers.iter().map(reference).collect();
     let lost: Vec<Lost> = session
-        .query_by("SELECT *", by_reference, references, &still)
+        .query_by("SELECT *", by_reference, references, condition)
         .await?;
-    let recent = lost
-        .into_iter()
-        .filter(|it| it.noted_ms.abs_diff(now_ms()) < AWAITED_MS);
-    let recent = HashSet::<_>::from_iter(recent.map(|it| it.reference));
+    let found = HashSet::<_>::from_iter(lost.into_iter().filter(test).map(|it| it.reference));
     Ok(transfers
         .into_iter()
-        .filter(|it| recent.contains(&reference(it)))
+        .filter(|it| found.contains(&reference(it)))
         .collect())
 }
 
@@ -243,7 +257,9 @@ impl Books {
     /// Keeps what is true, and puts off the rest. Whatever has been erased meanwhile stays so.
     pub async fn end_recalls(&self, answers: &[(Lost, Option<Recalled>)]) -> Result<()> {
         let mut session = self.database.transaction().await?;
-        let asked = answers.iter().map(|(lost, _)| lost.details).collect();
+        let asked = Vec::from_iter(answers.iter().map(|(lost, _)| lost.details));
+        let lack_only_names = details::find_rows(&mut session, asked.clone()).await?;
+        let lack_only_names = HashSet::<_>::from_iter(lack_only_names.iter().map(|it| it.id));
         let (mut rows, mut payees, mut put_off) = (Vec::new(), Vec::new(), Vec::new());
         let answers = HashMap::<_, _>::from_iter(answers.iter().map(|it| (it.0.details, &it.1)));
         for mut lost in session.take::<Lost>(RECALL, asked).await? {
@@ -251,6 +267,12 @@ impl Books {
             if let Some((row, payee)) = answer.and_then(|it| lost.restore(it.as_ref()?)) {
                 payees.push((row.id, payee));
                 rows.push(row);
+                if lack_only_names.contains(&lost.details) && now_ms() > lost.noted_ms + LATE_MS {
+                    put_off.push(Lost {
+                        due_ms: NEVER,
+                        ..lost
+                    });
+                }
             } else {
                 lost.due_ms = now_ms() + (FIRST_PAUSE_MS << lost.attempts.min(MOST_DOUBLINGS));
                 lost.attempts += 1;

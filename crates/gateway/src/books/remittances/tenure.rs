@@ -22,7 +22,9 @@ impl Books {
         let (review, row) = (Review::id_of_order(key.id), key.payout_row());
         let found = self.look(move |rows| {
             let payout = row.and_then(|it| rows.tables.payouts.get(&it.payout));
-            let approved = payout.filter(|it| it.approved_by.is_some() && it.round == 0);
+            let is_first_try = row.is_some_and(|it| it.attempt == 1);
+            let approved =
+                payout.filter(|it| it.approved_by.is_some() && (is_first_try || it.round == 0));
             let reviewed = rows.tables.reviews.get(&review);
             (approved.map(|it| it.created_ms)).or(reviewed.map(|it| it.opened_ms))
         });

@@ -11,7 +11,7 @@ use trellis_client::api::Address;
 use trellis_ledger::{Hash, PublicKey};
 
 use super::Run;
-use crate::books::remittances::being_recalled;
+use crate::books::remittances::{being_recalled, named_late};
 use crate::books::tables::decode;
 use crate::books::{Books, Happenings, read_head};
 use crate::clock::timestamp;
@@ -236,7 +236,15 @@ impl Books {
         let answers = at_hand
             .answers(session, payments.values().map(|it| it.0).collect())
             .await?;
-        for payment in self.show_payments(session, &answers).await? {
+        let shown = self.show_payments(session, &answers).await?;
+        let remittances = shown.iter().filter(|it| it.ivms101.is_some());
+        let late = named_late(session, remittances.map(|it| it.ledger_payment).collect()).await?;
+        for mut payment in shown {
+            if let Some(record) = &mut payment.ivms101
+                && late.contains(&payment.ledger_payment)
+            {
+                record.beneficiary = None;
+            }
             let (_, it) = payments[&payment.id];
             let kind = match payment.status {
                 PaymentStatus::Confirmed => "payment.confirmed",
