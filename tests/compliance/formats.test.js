@@ -238,7 +238,7 @@ for (const [kind, own, other] of [["PostgreSQL", "north", "east"], ["SQLite", "e
 
     test("a payee whom the sender does not describe is described by its own firm, to both", async () => {
       const { ivms101, ledger_payment } = await remit();
-      assert.match(JSON.stringify(validate(ivms101).beneficiary), /"primaryIdentifier":"Lakeside"/);
+      assert.match(JSON.stringify(validate(ivms101).beneficiary), /"primaryIdentifier":"Lakeside School, Ltd\."/);
       assert.deepEqual((await partner.receiver.expect("remittance.received", (data) => data.ledger_payment === ledger_payment)).ivms101, ivms101);
     });
   });
