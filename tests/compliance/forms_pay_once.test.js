@@ -150,7 +150,8 @@ test("a reason of spaces, and a point that may mark thousands, refund nothing", 
 
 test("a held refund shows on its payment's page, and is paid once though it is ordered again", async (t) => {
   const { path, left } = await sale();
-  north.receiver.screen = () => ({ verdict: "hold" });
+  // The redemptions of earlier tests may still be under way.
+  north.receiver.screen = ({ data }) => ({ verdict: data.kind === "refund" ? "hold" : "allow" });
   t.after(() => (north.receiver.screen = () => ({ verdict: "allow" })));
   assert.match(await submit(await open(t, path), "Refund", PART), /Nothing is paid yet/);
   const page = await open(t, path, { gateway: 1 });

@@ -102,7 +102,14 @@ impl Writer<'_> {
         )
     }
 
-    fn entry(&self, Line { entry, units }: &Line) -> Reply {
+    fn entry(
+        &self,
+        Line {
+            entry,
+            units,
+            requested,
+        }: &Line,
+    ) -> Reply {
         let (is_credit, day) = (*units >= 0, Day::of(entry.close_time_ms));
         let name = entry.ivms101.as_ref().and_then(|record| {
             let persons = if is_credit {
@@ -120,13 +127,16 @@ impl Writer<'_> {
             .as_ref()
             .map(|firm| html! { FinInstnId { Nm { (firm) } } });
         // A remittance's reference is random bytes.
-        let reference = hex::decode(&entry.reference)
-            .ok()
-            .filter(|_| entry.firm.is_none());
-        let reference = reference.and_then(|bytes| String::from_utf8(bytes).ok());
-        let note = entry.details.get("purpose").or(reference.as_ref());
+        let reference = Some(&entry.reference)
+            .filter(|_| entry.firm.is_none())
+            .or(requested.as_ref());
+        let reference = reference.and_then(|it| String::from_utf8(hex::decode(it).ok()?).ok());
+        let told = ["reference", "purpose"].map(|it| entry.details.get(it));
+        let mut texts = Vec::from_iter(reference.iter().chain(told.into_iter().flatten()));
+        texts.dedup();
         let notes = Vec::from_iter(
-            note.into_iter()
+            texts
+                .into_iter()
                 .chain(&long_name)
                 .flat_map(|text| pieces(text)),
         );

@@ -1,6 +1,6 @@
 //! Ordering and steering payouts, and what a row must pass before it comes to the gate like any other order.
 
-use super::draft::{Decided, Draft, Item, stop_if, wait_unless};
+use super::draft::{Decided, Draft, Item, decline_if, stop_if, wait_unless};
 use super::gate::{self, Clearance};
 use super::request::{Decision, PayoutPlacement};
 use super::reserved::{Budget, Subject};
@@ -90,6 +90,13 @@ pub fn steer(draft: &mut Draft, steering: &Steering, version: Option<u32>) -> De
         Decision::Overtaken,
     )?;
     stop_if(!payout.admits(steering.action), Decision::Stopped)?;
+    // A person's late word must not undo `completed`. The gateway's own pause still binds a later retry.
+    let stops = matches!(
+        steering.action,
+        PayoutAction::Pause(_) | PayoutAction::Cancel
+    );
+    let is_late = stops && steering.by.is_some() && payout.status() == PayoutStatus::Completed;
+    decline_if(is_late, Reason::NoLongerOpen)?;
     if steering.action == PayoutAction::Fence {
         stop_if(!payout.needs_fence, Decision::Done)?;
         wait_unless(rows_in_flight == 0)?;

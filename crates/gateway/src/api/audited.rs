@@ -1,6 +1,7 @@
 //! Putting a request in the audit log: before it is carried out, and once more if it fails or is left undecided.
 
 use serde_json::{Value, json};
+use trellis_books::Text;
 
 use crate::books::Books;
 use crate::error::{ApiError, Reply};
@@ -11,6 +12,8 @@ pub struct Audited<'a> {
     pub token: &'a str,
     pub action: &'a str,
     pub key: Option<&'a str>,
+    /// Whom it is about, if the request does not say.
+    pub customer: Option<Text>,
 }
 
 impl Audited<'_> {
@@ -34,7 +37,8 @@ impl Audited<'_> {
 
     async fn write(&self, name: &str, value: Value) -> Reply<()> {
         let key = self.key.map(|key| ("idempotency_key", json!(key)));
-        let detail = Value::from_iter(key.into_iter().chain([(name, value)]));
+        let customer = self.customer.as_ref().map(|id| ("customer", json!(id)));
+        let detail = Value::from_iter(key.into_iter().chain(customer).chain([(name, value)]));
         let actor = format!("token {}", self.token);
         self.books.audit(&actor, self.action, &detail).await
     }

@@ -145,6 +145,7 @@ async fn carry_out(
         token: token.name.as_str(),
         action,
         key: Some(key),
+        customer: None,
     };
     match (order.payment, order.remittance) {
         (Some(request), None) => {

@@ -6,6 +6,7 @@ use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
 use serde::Deserialize;
+use trellis_books::Text;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
@@ -14,6 +15,7 @@ use super::extract::{Caller, InPath, InQuery, Page, token_of};
 use super::forms;
 use super::state::{Reply, Routes, Shared, find};
 use crate::books::AuditFilter;
+use crate::books::Books;
 use crate::config::Scope;
 use crate::error::{ApiError, ErrorCode};
 use crate::http::{InBody, MAX_BODY_BYTES, REPLY_TIME};
@@ -69,6 +71,7 @@ pub async fn audit_changes(
         token: &token.name,
         action: &action,
         key: key.as_deref(),
+        customer: reviewed_customer(&api.books, parts.uri.path()).await,
     };
     match form {
         Some(fields) => audited.begin_form(fields).await?,
@@ -80,6 +83,13 @@ pub async fn audit_changes(
         audited.fail(error).await;
     }
     Ok(response)
+}
+
+/// A verdict names only its review, and must be found by its customer too.
+async fn reviewed_customer(books: &Books, path: &str) -> Option<Text> {
+    let (_, rest) = path.split_once("/reviews/")?;
+    let review = books.review_row(rest.split('/').next()?).await;
+    Some(review.ok()?.customer)
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -21,6 +21,9 @@ pub struct Shown {
     pub controls: Controls,
     /// The ledger that last changed them. It tells a new block from one that has been ended.
     changed: Option<u64>,
+    /// One has been asked for, and no ledger has recorded it yet.
+    #[serde(skip)]
+    is_block_waiting: bool,
 }
 
 impl Shown {
@@ -29,13 +32,20 @@ impl Shown {
         Ok(Shown {
             controls: api.books.show_controls(&row.controls),
             changed: Some(row.controls_changed),
+            is_block_waiting: api.books.is_block_waiting(&row.profile.id).await?,
         })
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.controls.blocked || self.is_block_waiting
     }
 
     pub fn standing(&self, customer: &Customer) -> Markup {
         html! { strong {
             bdi { (customer.name.as_ref().unwrap_or(&customer.id)) }
-            @if self.controls.blocked { " is blocked." } @else { " is not blocked." }
+            @if self.controls.blocked { " is blocked." }
+            @else if self.is_block_waiting { " is being blocked. They can pay nothing, and the next ledger will record the block." }
+            @else { " is not blocked." }
         } }
     }
 
@@ -96,7 +106,7 @@ pub async fn save(
         shown.clone()
     };
     // Saving again must keep a block, whether this form or a colleague has asked for it, and limits that the form left alone.
-    let blocked = blocked || is_stale && present.controls.blocked;
+    let blocked = blocked || is_stale && present.is_blocked();
     let typed_limits = match typed_limits == shown.limits() {
         true => present.limits(),
         false => typed_limits.into(),

@@ -11,12 +11,12 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::controls_form::{self, Shown};
-use super::entry_pages::{entry_path, other_side, refund_cell, remarks};
+use super::entry_pages::{entry_path, other_side, refund_cell, remarks, review_mark};
 use super::extract::{Caller, Page};
 use super::facts::{facts, outline};
 use super::layout::{filled, grouped, money, older, problem, show, table, time, words};
 use super::parameters::taking;
-use super::state::{Api, Shared, seek};
+use super::state::{Api, Shared, is_suspense, seek};
 use crate::config::Scope;
 use crate::error::Reply;
 use crate::model::IncomingPayment;
@@ -62,12 +62,16 @@ async fn customers(api: Shared, caller: Caller, uri: Uri) -> Reply<Response> {
 async fn customer_body(api: &Api, viewer: &Caller, name: &str, uri: &Uri) -> Reply<Markup> {
     let (customer, Page { cursor, .. }) = (seek(api, name).await?, filled(uri)?);
     let (books, id) = (&api.books, &customer.id);
-    let (shown, balances) = (Shown::now(api, id).await?, books.balances(id).await?);
+    let shown = match is_suspense(id) {
+        true => None,
+        false => Some(Shown::now(api, id).await?),
+    };
+    let balances = books.balances(id).await?;
     let history = books.history(id, cursor.as_deref(), ROWS).await?;
     let entries = books.with_refunds(history.entries).await?;
     Ok(html! {
-        p.verdict.bad[shown.controls.blocked] role="status" {
-            (shown.standing(&customer))
+        p.verdict.bad[shown.as_ref().is_some_and(Shown::is_blocked)] role="status" {
+            @if let Some(it) = &shown { (it.standing(&customer)) } @else { strong { "No record says whose money this is." } }
             @for line in &balances {
                 br; "They have " (money(&line.amount, &line.asset)) ", of which " (grouped(&line.under_review)) " is under review."
                 @if let Some(amount) = &line.on_hold { " Holds have reserved " (grouped(amount)) "." }
@@ -80,7 +84,7 @@ async fn customer_body(api: &Api, viewer: &Caller, name: &str, uri: &Uri) -> Rep
             ("Id", html! { (id) }),
             ("Phone", outline(&json!(customer.phone))),
             ("Address", outline(&json!(customer.address))),
-            ("Own limits", html! { (shown.limits()) }),
+            ("Own limits", html! { @if let Some(it) = &shown { (it.limits()) } }),
             ("Lost", html! { @if customer.details_lost { "A restore has lost the name and the phone number." } }),
             ("See also", html! { nav aria-label="About this customer" {
                 a href={ "/office/payments?customer=" (id) } { "What they sent" }
@@ -88,8 +92,8 @@ async fn customer_body(api: &Api, viewer: &Caller, name: &str, uri: &Uri) -> Rep
                 @if books.has_compliance() { a href={ "/office/audit?only=decisions&search=" (id) } { "Decisions about them" } }
             } }),
         ]))
-        @if books.has_compliance() && viewer.needs(Scope::Review).is_ok() {
-            (shown.form(id, shown.controls.blocked, &shown.limits()))
+        @if let Some(shown) = shown.filter(|_| books.has_compliance() && viewer.needs(Scope::Review).is_ok()) {
+            (shown.form(id, shown.is_blocked(), &shown.limits()))
         }
         (table("History, newest first", 6, &["Time (UTC)", "Amount", "What", "Other side", "Reference", "Refund"], html! {
             @for it in &entries { (entry_row(it, viewer)) }
@@ -103,7 +107,7 @@ fn entry_row(payment: &IncomingPayment, viewer: &Caller) -> Markup {
     html! { tr {
         th scope="row" { a href=(entry_path(entry)) { (time(entry.close_time_ms)) } }
         td { (money(&entry.amount, &entry.asset)) }
-        td { (words(entry.kind)) }
+        td { (words(entry.kind)) (review_mark(payment)) }
         td.text { (other_side(entry)) }
         td.text { (remarks(payment)) }
         (refund_cell(payment, viewer))

@@ -6,6 +6,7 @@ use axum::Router;
 use axum::http::Uri;
 use axum::response::Response;
 use axum::routing::get;
+use futures_util::future::try_join_all;
 use maud::{Markup, html};
 
 use super::directory::assets;
@@ -85,12 +86,14 @@ async fn customers(api: Shared, caller: Caller, uri: Uri) -> Reply<Response> {
         .books
         .list_customers(page.cursor.as_deref(), page.limit())
         .await?;
-    let rows = html! { @for it in &found.customers {
+    let controls =
+        try_join_all(found.customers.iter().map(|it| api.books.controls(&it.id))).await?;
+    let rows = html! { @for (it, controls) in found.customers.iter().zip(controls) {
         tr {
             th scope="row" { a href={ "/office/customers?customer=" (it.id) } { (it.id) } }
             td.wraps { @if it.details_lost { "Lost in a restore" } @else { bdi { (it.name.as_deref().unwrap_or_default()) } } }
             td { (it.phone.as_deref().unwrap_or_default()) }
-            td { (yes_or_no(it.accepts_remittances)) }
+            td { @if controls.blocked { "No, blocked" } @else { (yes_or_no(it.accepts_remittances)) } }
         }
     } };
     let body = html! {

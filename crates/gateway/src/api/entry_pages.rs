@@ -16,9 +16,10 @@ use super::parameters::taking;
 use super::receipts::as_file;
 use super::refund_form::{self, Refunds};
 use super::state::{Api, Shared};
+use crate::books::{REMARKS, Sent};
 use crate::config::Scope;
 use crate::error::Reply;
-use crate::model::{Entry, IncomingPayment};
+use crate::model::{Entry, IncomingPayment, ReviewState, name_of};
 
 /// A customer's id, and the entry's cursor.
 type Place = InPath<(String, String)>;
@@ -53,8 +54,19 @@ pub fn other_side(entry: &Entry) -> Markup {
 
 /// What its sender said that it is for.
 pub fn remarks(payment: &IncomingPayment) -> Markup {
-    let told = ["reference", "purpose", "note", "reason"].map(|it| payment.entry.details.get(it));
+    let told = REMARKS.map(|it| payment.entry.details.get(it));
     html! { @for text in payment.reference.iter().chain(told.into_iter().flatten()) { div { bdi { (text) } } } }
+}
+
+/// Says so if a credit cannot be spent.
+pub fn review_mark(payment: &IncomingPayment) -> Markup {
+    let text = match payment.review_state {
+        None | Some(ReviewState::Allowed) => return html! {},
+        Some(ReviewState::Screening) => "Being screened",
+        Some(ReviewState::Held) => "Held for review",
+        Some(ReviewState::Refused) => "Refused in review",
+    };
+    html! { div { a href={ "/office/reviews?state=" (name_of(payment.review_state)) } { strong { (text) } } } }
 }
 
 pub fn refund_cell(payment: &IncomingPayment, viewer: &Caller) -> Markup {
@@ -72,24 +84,30 @@ async fn entry(api: Shared, caller: Caller, InPath((customer, cursor)): Place) -
     caller.needs(Scope::Office)?;
     let payment = api.books.entry(&customer, &cursor).await?;
     let refunds = Refunds::of(&api, &payment).await?;
+    let sent = match &payment.entry.payment {
+        Some(id) if is_debit(&payment.entry) => api.books.sent(id).await?,
+        _ => Sent::default(),
+    };
     let body = html! {
         (refunds.notices(&payment.entry.asset))
         (summary(&payment))
+        @if let Some((amount, asset)) = &sent.refunded { p { "The payee has refunded " (money(amount, asset)) "." } }
         @if may_refund(&payment, &caller) && !refunds.is_any_under_way() { (refund_form::blank(&payment)) }
         (particulars(&payment.entry))
     };
     Ok(show(&api, "customers", body, None).await)
 }
 
+fn is_debit(entry: &Entry) -> bool {
+    entry.amount.starts_with('-')
+}
+
 fn summary(payment: &IncomingPayment) -> Markup {
     let entry = &payment.entry;
-    let side = if entry.amount.starts_with('-') {
-        "To"
-    } else {
-        "From"
-    };
+    let side = if is_debit(entry) { "To" } else { "From" };
     html! {
         h2 { (money(&entry.amount, &entry.asset)) ": " (words(entry.kind)) }
+        (review_mark(payment))
         (facts([
             ("Customer", customer_link(&entry.customer)),
             (side, other_side(entry)),

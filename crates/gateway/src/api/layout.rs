@@ -12,9 +12,12 @@ use super::state::Api;
 use crate::clock::timestamp;
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{Day, Status, name_of};
-use crate::typed::is_direction_control;
+use crate::typed::{is_direction_control, phone_number, trimmed};
 
 const POLICY: &str = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; frame-ancestors 'none'";
+
+/// The fields of searches that can name a person.
+const PERSONS: [&str; 5] = ["customer", "from", "to", "phone", "search"];
 
 /// The pages that report on one day.
 const DAILY: [&str; 2] = ["reconciliation", "positions"];
@@ -277,8 +280,20 @@ fn filled_fields(uri: &Uri) -> impl Iterator<Item = &str> {
     })
 }
 
+/// What was typed into a search, without the spaces that copying leaves around it.
 pub fn filled<T: DeserializeOwned>(uri: &Uri) -> Result<T, ApiError> {
-    let query = format!("/?{}", Vec::from_iter(filled_fields(uri)).join("&"));
+    let mut query = form_urlencoded::Serializer::for_suffix(String::from("/?"), 2);
+    for (name, value) in form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()) {
+        // A plus sign that is not escaped arrives as a space.
+        let may_be_phone = PERSONS.contains(&&*name)
+            && value.starts_with(' ')
+            && phone_number(&format!("+{value}")).is_some();
+        match trimmed(&value) {
+            "" => {}
+            text => _ = query.append_pair(&name, if may_be_phone { &value } else { text }),
+        }
+    }
+    let query = query.finish();
     let uri = query
         .parse()
         .map_err(|error| ErrorCode::BadRequest.because(error))?;

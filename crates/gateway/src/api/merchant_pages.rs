@@ -8,7 +8,7 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use maud::{Markup, html};
 
-use super::entry_pages::{entry_path, other_side, refund_cell, remarks};
+use super::entry_pages::{entry_path, other_side, refund_cell, remarks, review_mark};
 use super::extract::{Caller, InPath, Page};
 use super::fields::{choice, days, field};
 use super::forms::{Form, Posted, posting};
@@ -156,7 +156,10 @@ impl<'a> List<'a> {
 async fn incoming(api: Shared, caller: Caller, uri: Uri) -> Reply {
     let (list, filter) = (
         List::new(&api, &caller, &uri)?,
-        filled::<IncomingFilter>(&uri)?,
+        IncomingFilter {
+            reads_remarks: true,
+            ..filled(&uri)?
+        },
     );
     let fields = html! {
         (field("Payee's id or phone", "customer", &filter.customer))
@@ -191,7 +194,7 @@ fn incoming_row(payment: &IncomingPayment, viewer: &Caller) -> Markup {
     html! {
         th scope="row" { a href=(entry_path(entry)) { (time(entry.close_time_ms)) } }
         td { (money(&entry.amount, &entry.asset)) }
-        td { (name_of(entry.kind).replace("_received", "")) }
+        td { (name_of(entry.kind).replace("_received", "")) (review_mark(payment)) }
         td { (customer_link(&entry.customer)) }
         td.text { (other_side(entry)) }
         td.text { (remarks(payment)) }

@@ -10,6 +10,7 @@ mod customer_pages;
 mod customers;
 mod directory;
 mod directory_pages;
+mod downloads;
 mod entry_pages;
 mod events;
 mod extract;

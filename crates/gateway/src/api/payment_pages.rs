@@ -98,6 +98,7 @@ async fn payment(api: Shared, caller: Caller, InPath(id): InPath<String>) -> Rep
     caller.needs(Scope::Office)?;
     let find = || api.orders.find(&id, Duration::ZERO);
     let it = api.books.find_in_the_present(find).await?;
+    let sent = api.books.sent(&id).await?;
     let text = |text: &Option<String>| outline(&json!(text));
     let body = html! {
         (verdict(&it))
@@ -109,6 +110,8 @@ async fn payment(api: Shared, caller: Caller, InPath(id): InPath<String>) -> Rep
             ("Amount", html! { (money(&it.amount, &it.asset)) }),
             ("Fee, included", text(&it.fee.as_ref().map(|fee| money(fee, &it.asset)))),
             ("For the payee", html! { (money(&it.received_amount, &it.received_asset)) }),
+            ("Refunded", text(&sent.refunded.map(|(amount, asset)| money(&amount, &asset)))),
+            ("Reference", text(&sent.reference)),
             ("Made", html! { (time(it.created_ms)) " UTC" }),
         ]))
         (parties(&it.details, &it.ivms101, it.details_lost))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::Uri;
+use axum::http::{Uri, Version};
 use axum::response::Response;
 use axum::routing::get;
 use maud::{Markup, html};
@@ -220,7 +220,13 @@ async fn act(api: Shared, caller: Caller, InPath(id): InPath<String>, posted: Po
     Ok(form.not_done(error, card).await)
 }
 
-async fn download(api: Shared, caller: Caller, InPath(id): InPath<String>, uri: Uri) -> Reply {
+async fn download(
+    api: Shared,
+    caller: Caller,
+    InPath(id): InPath<String>,
+    uri: Uri,
+    version: Version,
+) -> Reply {
     caller.needs(Scope::Office)?;
-    report(&api, &id, filled(&uri)?).await
+    report(&api, &id, filled(&uri)?, version).await
 }

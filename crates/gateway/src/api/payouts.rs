@@ -6,7 +6,7 @@ use axum::Json;
 use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::{FromRequest, Request};
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
-use axum::http::{HeaderMap, Uri};
+use axum::http::{HeaderMap, Uri, Version};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use tokio::time::timeout;
@@ -14,6 +14,7 @@ use trellis_books::records::{PauseCause, PayoutAction};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
+use super::downloads::body_of;
 use super::extract::{Caller, IdempotencyKey, InPath, InQuery, Page};
 use super::state::{Api, Reply, Routes, Shared, find};
 use crate::config::Scope;
@@ -253,13 +254,19 @@ pub async fn get_payout_report(
     caller: Caller,
     InPath(id): InPath<String>,
     InQuery(filter): InQuery<RowFilter>,
+    version: Version,
 ) -> Result<Response, ApiError> {
     caller.needs(Scope::Read)?;
-    report(&api, &id, filter).await
+    report(&api, &id, filter, version).await
 }
 
-pub async fn report(api: &Api, id: &str, filter: RowFilter) -> Result<Response, ApiError> {
-    let body = Body::from_stream(api.payouts.report(id, filter.status).await?);
+pub async fn report(
+    api: &Api,
+    id: &str,
+    filter: RowFilter,
+    version: Version,
+) -> Result<Response, ApiError> {
+    let body = body_of(api.payouts.report(id, filter.status).await?, version).await?;
     let file = format!("attachment; filename=\"{id}.csv\"");
     Ok((
         [

@@ -3,11 +3,10 @@
 use axum::Json;
 use axum::http::header::{CACHE_CONTROL, CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use trellis_books::Text;
 use utoipa_axum::routes;
 
 use super::extract::{Caller, InPath, InQuery, Page};
-use super::state::{Api, Reply, Routes, Shared, find};
+use super::state::{Api, Reply, Routes, Shared, find_holder};
 use crate::books::{PaymentFilter, PaymentPage, Period, ReplayRequest, Replayed, WebhookPage};
 use crate::camt053;
 use crate::clock::now_ms;
@@ -26,14 +25,6 @@ pub fn routes() -> Routes {
         .routes(routes!(replay_webhooks))
 }
 
-/// The id of a customer, or of the suspense customer, which has a balance and a history and nothing else.
-async fn holder(api: &Api, name: String) -> Result<String, ApiError> {
-    match name == Text::suspense().as_str() {
-        true => Ok(name),
-        false => Ok(find(api, &name).await?.id),
-    }
-}
-
 /// What a customer holds
 ///
 /// Scope: `read`.
@@ -47,7 +38,10 @@ pub async fn get_balances(
 ) -> Reply<Balances> {
     caller.needs(Scope::Read)?;
     Ok(Json(Balances {
-        balances: api.books.balances(&holder(&api, name).await?).await?,
+        balances: api
+            .books
+            .balances(&find_holder(&api, &name).await?.id)
+            .await?,
     }))
 }
 
@@ -67,7 +61,11 @@ pub async fn get_history(
     let limit = page.limit();
     Ok(Json(
         api.books
-            .history(&holder(&api, name).await?, page.cursor.as_deref(), limit)
+            .history(
+                &find_holder(&api, &name).await?.id,
+                page.cursor.as_deref(),
+                limit,
+            )
             .await?,
     ))
 }
@@ -104,7 +102,7 @@ pub async fn get_statement(
 ) -> Result<Response, ApiError> {
     caller.needs(Scope::Read)?;
     let InQuery(period) = period?;
-    statement_file(&api, find(&api, &name).await?, period).await
+    statement_file(&api, find_holder(&api, &name).await?, period).await
 }
 
 pub async fn statement_file(

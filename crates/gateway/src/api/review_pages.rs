@@ -1,26 +1,31 @@
 //! The page on which staff decide reviews.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::http::Uri;
 use axum::response::Response;
 use axum::routing::{get, post};
 use maud::{Markup, html};
+use tokio::time::{Instant, timeout_at};
+use trellis_books::records::{Answer, Status};
 
 use super::compliance::InState;
 use super::extract::{Caller, InPath, Page};
 use super::facts::{outline, party, sender_name};
 use super::fields::{read_bool, read_required};
 use super::forms::{Form, Posted, posting};
-use super::layout::{customer_link, filled, grouped, show, time};
+use super::layout::{customer_link, filled, grouped, payment_link, show, time};
 use super::parameters::taking;
 use super::state::{Api, Shared};
 use crate::config::Scope;
 use crate::error::ApiError;
-use crate::model::{Direction, Review, ReviewDecision, ReviewState, name_of};
+use crate::model::{Direction, Review, ReviewDecision, ReviewState, name_of, read_id};
 
 const ROWS: usize = 50;
+/// How long the form waits to see whether an order that it has allowed is paid.
+const OUTCOME_TIME: Duration = Duration::from_secs(3);
 
 type Reply<T = Response> = Result<T, ApiError>;
 
@@ -37,6 +42,15 @@ async fn reviews(api: Shared, caller: Caller, uri: Uri) -> Reply {
     caller.needs(Scope::Office)?;
     let (state, Page { cursor, .. }) = (filled::<InState>(&uri)?.state(), filled(&uri)?);
     let found = api.books.reviews(state, cursor.as_deref(), ROWS).await?;
+    let mut cards = Vec::new();
+    for review in &found.reviews {
+        cards.push(review_card(
+            review,
+            outcome(&api, review).await?,
+            &caller,
+            "",
+        ));
+    }
     let states = [
         (ReviewState::Held, "Waiting for a person"),
         (ReviewState::Screening, "Waiting for screening"),
@@ -48,13 +62,59 @@ async fn reviews(api: Shared, caller: Caller, uri: Uri) -> Reply {
             a href={ "?state=" (name_of(other)) } aria-current=[(other == state).then_some("true")] { (text) }
         } }
         @if found.reviews.is_empty() { p.verdict { "There are none." } }
-        @for review in &found.reviews { (review_card(review, &caller, "")) }
+        @for card in cards { (card) }
         @if let Some(next) = found.next { p { a href={ "?state=" (name_of(state)) "&cursor=" (next) } { "More" } } }
     };
     Ok(show(&api, "reviews", body, None).await)
 }
 
-fn review_card(review: &Review, viewer: &Caller, note: &str) -> Markup {
+/// An order that has been allowed must still pass the other rules, and its payer may have spent the money meanwhile.
+enum Outcome {
+    Undecided,
+    /// With the status of its payment.
+    Made(&'static str),
+    Reserved,
+    /// With the cause.
+    Unpaid(String),
+}
+
+/// `None` unless it is the review of an order, and has allowed that.
+async fn outcome(api: &Api, review: &Review) -> Reply<Option<Outcome>> {
+    let is_allowed =
+        review.state == ReviewState::Allowed && review.proposal.direction == Direction::Out;
+    let Some(id) = read_id("pay_", &review.id).filter(|_| is_allowed) else {
+        return Ok(None);
+    };
+    let answer =
+        (api.books).look(move |rows| rows.tables.answers.get(&id).map(|it| it.answer.clone()));
+    Ok(Some(match answer.await? {
+        None => Outcome::Undecided,
+        Some(Answer::Refused(it)) => Outcome::Unpaid(api.orders.show_refusal(&it).await?.message),
+        Some(Answer::Intent(_)) => Outcome::Reserved,
+        Some(Answer::Order(_, it) | Answer::Trade(_, it) | Answer::Keyless(_, it)) => {
+            match it.status {
+                Status::Pending => Outcome::Made("pending"),
+                Status::Confirmed { .. } => Outcome::Made("confirmed"),
+                Status::Expired => Outcome::Unpaid("its payment expired".into()),
+            }
+        }
+    }))
+}
+
+/// The same, once it is known or a few seconds have passed.
+async fn await_outcome(api: &Api, review: &Review) -> Reply<Option<Outcome>> {
+    let (deadline, mut postings) = (Instant::now() + OUTCOME_TIME, api.books.in_memory());
+    loop {
+        let known = outcome(api, review).await?;
+        if !matches!(known, Some(Outcome::Undecided))
+            || timeout_at(deadline, postings.changed()).await.is_err()
+        {
+            return Ok(known);
+        }
+    }
+}
+
+fn review_card(review: &Review, outcome: Option<Outcome>, viewer: &Caller, note: &str) -> Markup {
     let (proposal, is_own) = (
         &review.proposal,
         review.token.as_deref() == Some(viewer.token.name.as_str()),
@@ -85,6 +145,13 @@ fn review_card(review: &Review, viewer: &Caller, note: &str) -> Markup {
                     "It was " (name_of(review.state)) @if let Some(token) = &review.decided_by { " by " (token) }
                     " at " (time(decided_ms)) " UTC. " bdi { (review.note.as_deref().unwrap_or_default()) }
                 }
+            }
+            @match outcome {
+                None => {},
+                Some(Outcome::Undecided) => p { strong { "It has not been paid yet." } },
+                Some(Outcome::Made(status)) => p { (payment_link(&review.id, &format!("Its payment is {status}."))) },
+                Some(Outcome::Reserved) => p { "Its hold was placed." },
+                Some(Outcome::Unpaid(cause)) => p { strong.failed { "Nothing was paid: " } (cause) "." },
             }
             details { summary { "All that is known of it" } (outline(&proposal.subject)) }
             @if may_allow && viewer.needs(Scope::Review).is_ok() {
@@ -118,10 +185,15 @@ async fn decide(api: Shared, caller: Caller, InPath(id): InPath<String>, posted:
         };
         api.orders.decide_review(&id, &caller.token, decision).await
     };
-    let Err(error) = decided.await else {
-        return Ok(form.done());
-    };
-    let card = |review| review_card(&review, &caller, posted.get("note"));
-    let filled = api.books.review(&id).await.map(card);
-    Ok(form.not_done(error, filled.unwrap_or_default()).await)
+    let card = |review: &Review, outcome| review_card(review, outcome, &caller, posted.get("note"));
+    Ok(match decided.await {
+        Ok(review) => match await_outcome(&api, &review).await {
+            Ok(unpaid @ Some(Outcome::Unpaid(_))) => form.say(card(&review, unpaid), None).await,
+            _ => form.done(),
+        },
+        Err(error) => {
+            let filled = api.books.review(&id).await.map(|it| card(&it, None));
+            form.not_done(error, filled.unwrap_or_default()).await
+        }
+    })
 }

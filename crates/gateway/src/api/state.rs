@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use trellis_books::Text;
+use trellis_client::api::Address;
 use utoipa_axum::router::OpenApiRouter;
 
 use super::probe::Probe;
@@ -20,6 +22,7 @@ use crate::policy::InForce;
 use crate::receipts::Receipts;
 use crate::remittances::Remittances;
 use crate::treasury::Treasury;
+use crate::typed::trimmed;
 
 pub struct Api {
     pub firm: String,
@@ -45,9 +48,32 @@ pub async fn find(api: &Api, name: &str) -> Result<Customer, ApiError> {
     (api.books.customer(name).await?).ok_or_else(|| no_customer(name))
 }
 
+/// Whether it is the customer that has the money which no record explains. That has balances and a history, and nothing else.
+pub fn is_suspense(name: &str) -> bool {
+    name == Text::suspense().as_str()
+}
+
+/// Like [`find`], but it finds the suspense customer too.
+pub async fn find_holder(api: &Api, name: &str) -> Result<Customer, ApiError> {
+    if !is_suspense(name) {
+        return find(api, name).await;
+    }
+    Ok(Customer {
+        id: name.into(),
+        address: Address(api.books.address()),
+        phone: None,
+        name: None,
+        accepts_remittances: false,
+        details_lost: false,
+    })
+}
+
 /// The same for what a person has typed into a page.
 pub async fn seek(api: &Api, search: &str) -> Result<Customer, ApiError> {
-    (api.books.seek_customer(search).await?).ok_or_else(|| no_customer(search))
+    match trimmed(search) {
+        name if is_suspense(name) => find_holder(api, name).await,
+        _ => (api.books.seek_customer(search).await?).ok_or_else(|| no_customer(search)),
+    }
 }
 
 fn no_customer(name: &str) -> ApiError {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use trellis_books::records::{Claim, Purpose};
 use trellis_books::rows::Incoming;
-use trellis_books::{Id, Money, Tables};
+use trellis_books::{Id, Money, Tables, Text};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Books;
@@ -15,19 +15,21 @@ use crate::database::Param;
 use crate::error::{ErrorCode, Reply};
 use crate::keys::Keys;
 use crate::model::{
-    Day, Entry, EntryKind, IncomingPayment, IntentKind, check_id, check_text, incoming_id, read_id,
+    Day, Entry, EntryKind, IncomingPayment, IntentKind, ReviewState, check_text, incoming_id,
+    read_id,
 };
 
 const CREDITS: &str =
     "kind IN ('deposit', 'transfer_received', 'remittance_received', 'refund_received')";
 /// A remittance's entry has its transfer's reference, so one that paid a request is found through that request.
-const WITH_REFERENCE: &str = "(
+const WITH_REFERENCE: &str = "
     SELECT * FROM posted_entries
     WHERE reference = $1 AND reference <> '' AND length(reference) <= 128 AND kind IN ('deposit', 'transfer_received')
     UNION ALL
     SELECT entry.* FROM posted_intents AS intent CROSS JOIN posted_entries AS entry
-    WHERE intent.reference = $1 AND (entry.customer, entry.ledger, entry.place) = (intent.payee, intent.ledger, intent.place)
-) AS found";
+    WHERE intent.reference = $1 AND (entry.customer, entry.ledger, entry.place) = (intent.payee, intent.ledger, intent.place)";
+/// The details in which a remittance's sender says what it is for.
+pub const REMARKS: [&str; 4] = ["reference", "purpose", "note", "reason"];
 
 /// A payment must meet all that is given.
 #[derive(Deserialize, IntoParams)]
@@ -43,6 +45,9 @@ pub struct IncomingFilter {
     pub first_day: Option<Day>,
     /// The last such day.
     pub last_day: Option<Day>,
+    /// Whether one of a remittance's [`REMARKS`] counts as its `reference`. Those have no index.
+    #[serde(skip)]
+    pub reads_remarks: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -76,9 +81,15 @@ impl Books {
         let source = match &filter.reference {
             Some(reference) => {
                 conditions.bind(hex::encode(reference).as_str());
-                WITH_REFERENCE
+                let remarked = filter
+                    .reads_remarks
+                    .then(|| self.with_remark(&mut conditions, reference));
+                format!(
+                    "({WITH_REFERENCE} {}) AS found",
+                    remarked.unwrap_or_default()
+                )
             }
-            None => "posted_entries",
+            None => "posted_entries".into(),
         };
         // Beside a reference, `|| ''` keeps the database from going through all of a large customer's entries.
         let by_customer = filter
@@ -102,7 +113,7 @@ impl Books {
             conditions.add("close_time_ms <= ?", i64::MAX.unsigned_abs());
         }
         let order = format!("{first} DESC, ledger DESC, place DESC, asset DESC, customer DESC");
-        let (sql, params) = conditions.select(source, CREDITS, &order, limit + 1);
+        let (sql, params) = conditions.select(&source, CREDITS, &order, limit + 1);
         let mut session = self.database.snapshot().await?;
         let mut rows: Vec<EntryRow> = session.query(&sql, params).await?;
         let has_more = rows.len() > limit;
@@ -117,9 +128,26 @@ impl Books {
         Ok(IncomingPage { payments, next })
     }
 
+    /// The remittances that have `text` as one of their [`REMARKS`], as a further part of a query.
+    fn with_remark(&self, conditions: &mut Conditions, text: &str) -> String {
+        let find = if self.database.is_postgres() {
+            "strpos"
+        } else {
+            "instr"
+        };
+        let has = REMARKS.map(|name| {
+            let field = format!("\"{name}\":{}", serde_json::json!(text));
+            format!("{find}(details, {}) > 0", conditions.bind(field.as_str()))
+        });
+        format!(
+            "UNION SELECT * FROM posted_entries WHERE firm IS NOT NULL AND details IN (SELECT id FROM personal_details WHERE {})",
+            has.join(" OR ")
+        )
+    }
+
     /// The customer's entry with that cursor, whether or not it is a credit.
     pub async fn entry(&self, customer: &str, cursor: &str) -> Reply<IncomingPayment> {
-        check_id(customer)?;
+        check_text("an id", customer)?;
         let unknown = || ErrorCode::NotFound.because("the customer has no such entry");
         let mut params = vec![customer.into()];
         params.extend(parse_cursor(cursor).ok_or_else(unknown)?.map(Param::from));
@@ -146,9 +174,19 @@ impl Books {
                 refundable(&keys, &mut rows.tables, *id, payee)
             }))
         });
-        let pairs = entries.into_iter().zip(found.await?);
+        let reviews = Vec::from_iter(
+            entries
+                .iter()
+                .map(|it| Text::new(it.review.as_deref()?).ok()),
+        );
+        let states = self.look(move |rows| {
+            let state =
+                |id: &Option<Text>| Some(rows.tables.reviews.get(id.as_ref()?)?.state.into());
+            Vec::from_iter(reviews.iter().map(state))
+        });
+        let pairs = entries.into_iter().zip(found.await?).zip(states.await?);
         pairs
-            .map(|(entry, it)| self.show_incoming(entry, it))
+            .map(|((entry, it), state)| self.show_incoming(entry, it, state))
             .collect()
     }
 
@@ -172,7 +210,12 @@ impl Books {
             .map(Incoming::Order))
     }
 
-    fn show_incoming(&self, entry: Entry, found: Option<Refundable>) -> Reply<IncomingPayment> {
+    fn show_incoming(
+        &self,
+        entry: Entry,
+        found: Option<Refundable>,
+        review_state: Option<ReviewState>,
+    ) -> Reply<IncomingPayment> {
         let (assets, found) = (self.assets(), found.as_ref());
         let asset = assets.id(&entry.asset)?;
         let own_reference = || {
@@ -191,6 +234,7 @@ impl Books {
                 asset,
                 found.filter(|it| !it.is_owned).map_or(0, |it| it.left),
             ),
+            review_state,
             entry,
         })
     }

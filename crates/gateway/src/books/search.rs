@@ -19,7 +19,7 @@ use super::tables::{decode, find};
 use crate::database::{self, Cell, Session};
 use crate::error::ApiError;
 use crate::model::{Day, Particulars, Payment, PaymentStatus, check_text};
-use crate::typed::{readings, trimmed};
+use crate::typed::{is_phone, readings, trimmed};
 
 /// A payment must meet all that is given.
 #[derive(Default, Deserialize, IntoParams)]
@@ -27,7 +27,7 @@ use crate::typed::{readings, trimmed};
 pub struct PaymentFilter {
     /// The id or phone number of the customer who pays.
     pub customer: Option<String>,
-    /// The whole of a payment's `id`, `idempotency_key`, `ledger_payment` or `to`.
+    /// The whole of a payment's `id`, `idempotency_key`, `ledger_payment` or `to`. A phone number also finds payments to the customer who has it now.
     pub search: Option<String>,
     /// The other firm of a remittance or an exchange.
     pub firm: Option<String>,
@@ -83,9 +83,17 @@ impl Books {
         let customer = self.id_sought(&filter.customer).await?;
         let read = |text: &str| check_text("a search", trimmed(text)).map(|()| readings(text));
         let firms = filter.firm.as_deref().map(read).transpose()?;
+        let mut texts = filter.search.as_deref().map(read).transpose()?;
+        if let Some(texts) = &mut texts {
+            // A record names a payee of this firm by its id, however the request did.
+            let holders = self
+                .phone_owners(texts.iter().filter(|it| is_phone(it)).collect())
+                .await?;
+            texts.extend(holders.into_values());
+        }
         let mut session = self.database.snapshot().await?;
-        let sought = match &filter.search {
-            Some(text) => Some(Sought::new(&mut session, read(text)?).await?),
+        let sought = match texts {
+            Some(texts) => Some(Sought::new(&mut session, texts).await?),
             None => None,
         };
         let ids = match &sought {

@@ -1,5 +1,7 @@
 //! What one customer's balance of one asset was at the start of a period, and what changed it.
 
+use std::collections::HashMap;
+
 use serde::Deserialize;
 use trellis_ledger::AssetId;
 use utoipa::IntoParams;
@@ -40,6 +42,8 @@ pub struct Line {
     /// Unlike in the history, a remittance that was sent has its parties and details too.
     pub entry: Entry,
     pub units: i128,
+    /// In hexadecimal, the reference of the payment request that it paid.
+    pub requested: Option<String>,
 }
 
 #[derive(sqlx::FromRow)]
@@ -83,9 +87,9 @@ impl Books {
         let sql = format!(
             "SELECT * {since_start} AND close_time_ms + 0 < $4 ORDER BY ledger, place LIMIT {MAX_ENTRIES} + 1"
         );
-        let mut params = params();
-        params.push(period.last_day.span_ms().end.into());
-        let rows: Vec<EntryRow> = session.query(&sql, params).await?;
+        let mut within = params();
+        within.push(period.last_day.span_ms().end.into());
+        let rows: Vec<EntryRow> = session.query(&sql, within).await?;
         if rows.len() > MAX_ENTRIES {
             return Err(ErrorCode::BadRequest.because(format!(
                 "a statement has at most {MAX_ENTRIES} entries; choose fewer days"
@@ -95,7 +99,13 @@ impl Books {
         let entries = self
             .show_entries(&mut session, &rows, Described::SentToo)
             .await?;
+        let sql = "SELECT ledger || '-' || place || '-' || CAST($2 AS BIGINT), reference FROM posted_intents
+            WHERE payee = $1 AND expires_ms >= $3 AND ledger IS NOT NULL AND reference IS NOT NULL";
+        let requested = HashMap::<String, String>::from_iter(
+            session.query::<(String, String)>(sql, params()).await?,
+        );
         let lines = entries.into_iter().zip(&rows).map(|(entry, row)| Line {
+            requested: requested.get(&entry.cursor).cloned(),
             entry,
             units: row.amount,
         });

@@ -178,6 +178,9 @@ pub struct IncomingPayment {
     /// How much more they can return.
     pub refundable: String,
     pub entry: Entry,
+    /// Of the entry's review, for the back office.
+    #[serde(skip)]
+    pub review_state: Option<super::ReviewState>,
 }
 
 /// An idempotency key that has moved no money, and never will.

@@ -1,8 +1,8 @@
 //! Approving, pausing, resuming, cancelling and retrying.
 
 use tokio::time::Instant;
-use trellis_books::records::{PayoutAction, Steering};
-use trellis_books::rows::Payout;
+use trellis_books::records::{PayoutAction, Reason, Steering};
+use trellis_books::rows::{Payout, PayoutStatus};
 use trellis_books::{Credential, Decision, Id, Request};
 
 use super::{Payouts, read_id};
@@ -35,6 +35,15 @@ impl Payouts {
             bound == payout.version.checked_sub(1) && payout.last_action == Some(action);
         match decision {
             Decision::Done => {}
+            Decision::Declined(Reason::NoLongerOpen)
+                if payout.status() == PayoutStatus::Completed =>
+            {
+                return self.show(payout).await;
+            }
+            // It has been retried since.
+            Decision::Declined(Reason::NoLongerOpen) => {
+                return Err(unrecorded(Decision::Overtaken));
+            }
             Decision::Overtaken if is_repeated => {}
             Decision::Overtaken if version.is_some() => {
                 return Err(ErrorCode::AlreadyDecided.because(format!(

@@ -10,6 +10,9 @@ const TREASURY: &str =
 const WITHDRAW: &str = "Asked to cancel the treasury order {%}";
 const REPLAY: &str = "Asked to replay webhooks";
 
+/// Words of a phrase, each with another that people search for.
+const SYNONYMS: [(&str, &str); 2] = [("allow payments by", "unblock"), ("thaw", "unfreeze")];
+
 /// An action, in which `%` stands for any text, and its phrase. There, `{%}` is that text, `{name}` is a field of the entry,
 /// and `{name?yes:no:absent}` chooses by one. A clause after `|` is left out if the entry lacks a field of it.
 #[rustfmt::skip]
@@ -79,13 +82,35 @@ pub fn phrase_of(action: &str) -> Option<(&'static str, &str)> {
     })
 }
 
-/// The actions whose phrases have that word, as patterns for `LIKE`. `blocks` and `Blocked` count as `block`.
-pub(super) fn actions_called(word: &str) -> impl Iterator<Item = &'static str> {
+/// An action whose phrase has some word.
+pub(super) struct Called {
+    /// As a pattern for `LIKE`.
+    pub action: &'static str,
+    /// If only one choice of the phrase has the word, the field and the value that choose its opposite.
+    pub unless: Option<(&'static str, bool)>,
+}
+
+/// `blocks` and `Blocked` count as `block`.
+pub(super) fn actions_called(word: &str) -> impl Iterator<Item = Called> {
     let word = word.to_lowercase();
     let is_meant = move |own: &str| {
         let ending = word.strip_prefix(&own.to_lowercase());
         !own.is_empty() && matches!(ending, Some("" | "s" | "d" | "ed"))
     };
-    let has_it = move |phrase: &str| phrase.split(|it: char| !it.is_alphabetic()).any(&is_meant);
-    PHRASES.iter().filter(move |it| has_it(it.1)).map(|it| it.0)
+    let has_it = move |text: &str| {
+        let mut synonyms = SYNONYMS.iter().filter(|(own, _)| text.contains(own));
+        text.split(|it: char| !it.is_alphabetic()).any(&is_meant)
+            || synonyms.any(|(_, it)| is_meant(it))
+    };
+    PHRASES.iter().filter_map(move |(action, phrase)| {
+        let choice = phrase.split(['{', '}']).find_map(|it| it.split_once('?'));
+        let unless = choice.and_then(|(field, texts)| {
+            match Vec::from_iter(texts.split(':').map(&has_it))[..] {
+                [true, false, ..] => Some((field, false)),
+                [false, true, ..] => Some((field, true)),
+                _ => None,
+            }
+        });
+        has_it(phrase).then_some(Called { action, unless })
+    })
 }

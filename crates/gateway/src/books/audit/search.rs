@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::phrases::actions_called;
+use super::phrases::{Called, actions_called};
 use crate::books::Books;
 use crate::books::paging::{Conditions, bad_cursor};
 use crate::error::{ErrorCode, Reply};
@@ -83,14 +83,29 @@ impl Books {
         if check_id_or_phone(word).is_err() {
             return Ok(None);
         }
-        let customer = self.customer(word).await?;
+        let customer = self.seek_customer(word).await?;
         Ok(customer.and_then(|it| if it.id == word { it.phone } else { Some(it.id) }))
     }
 }
 
 fn words(search: &str) -> Reply<Vec<String>> {
     let search = phone_number(search).unwrap_or_else(|| trimmed(search).into());
-    let words = Vec::from_iter(search.split_whitespace().map(String::from));
+    let (parts, mut words) = (Vec::from_iter(search.split_whitespace()), Vec::new());
+    let mut rest = &parts[..];
+    while let [first, ..] = rest {
+        // A number that is written with spaces takes as many parts as it can.
+        let most = if phone_number(first).is_some() {
+            1
+        } else {
+            rest.len().min(MOST_WORDS)
+        };
+        let phone = (1..=most)
+            .rev()
+            .find_map(|count| Some((phone_number(&rest[..count].concat())?, count)));
+        let (word, count) = phone.unwrap_or((first.to_string(), 1));
+        words.push(word);
+        rest = &rest[count..];
+    }
     if words.len() > MOST_WORDS {
         return Err(
             ErrorCode::BadRequest.because(format!("a search has at most {MOST_WORDS} words"))
@@ -108,10 +123,23 @@ fn add_word(conditions: &mut Conditions, like: &str, word: &str, other_name: Opt
     if let Some(name) = other_name {
         ways.extend(is_in(&conditions.bind(anywhere(name).as_str())));
     }
-    for action in actions_called(word) {
-        ways.push(format!(
-            "action LIKE '{action}%' AND action NOT LIKE '{action}/%'"
-        ));
+    for Called { action, unless } in actions_called(word) {
+        let mut way = format!("action LIKE '{action}%' AND action NOT LIKE '{action}/%'");
+        match unless {
+            Some((field, value)) if action.contains("/office/") => {
+                way += &format!(r#" AND detail NOT LIKE '%"{field}":"{value}"%'"#);
+            }
+            Some((field, value)) => {
+                // A request's body is logged as it came, as a text within JSON.
+                let backslash = conditions.bind("\\");
+                let bare = format!(
+                    r#"replace(replace(replace(detail, {backslash}, ''), '"', ''), ' ', '')"#
+                );
+                way += &format!(" AND {bare} NOT LIKE '%{field}:{value}%'");
+            }
+            None => {}
+        }
+        ways.push(way);
     }
     conditions.add(&format!("({})", ways.join(" OR ")), anywhere(word).as_str());
 }
