@@ -48,7 +48,7 @@ const FOR_WRITING: &str = "SELECT set_config('synchronous_commit', 'on', true) W
     SET LOCAL trellis.is_gateway = on";
 const BEGIN_SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 const POSTGRES_GREETING: &str = "SELECT extract(epoch FROM pg_postmaster_start_time())::text WHERE current_setting('transaction_read_only') = 'off'";
-const SQLITE_GREETING: &str = "PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA cache_size = -65536; PRAGMA journal_mode = WAL";
+const SQLITE_GREETING: &str = "PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA foreign_keys = ON; PRAGMA cache_size = -65536; PRAGMA journal_mode = WAL";
 /// SQLite has one writer for a file, and deciding must not wait for posting. So appends in flight have a file of their own,
 /// with the blocks that wait for a ledger. It may be deleted while none does.
 const SQLITE_FLIGHTS_GREETING: &str =
@@ -196,6 +196,23 @@ impl Database {
             file.count_write(&mut session).await?;
         }
         session.commit().await
+    }
+
+    /// Empties SQLite's log, which has pages as they were before rows were deleted. Returns false if a reader still needs those.
+    pub async fn scrub(&self) -> Result<bool> {
+        if self.is_postgres() {
+            return Ok(true);
+        }
+        // Writers wait meanwhile, so it soon gives up.
+        let mut session = self.transaction().await?;
+        session
+            .execute("COMMIT; PRAGMA busy_timeout = 100", vec![])
+            .await?;
+        let emptied = session.one::<(i64,)>(
+            "PRAGMA wal_checkpoint(TRUNCATE); PRAGMA busy_timeout = 5000; BEGIN",
+            vec![],
+        );
+        Ok(emptied.await? == (0,))
     }
 
     /// For short reads, all of which see the database as it was at the first.

@@ -26,7 +26,7 @@ pub use self::merchants::*;
 pub use self::payout_rows::*;
 pub use self::payouts::*;
 pub use self::treasury::*;
-use crate::error::{ApiError, ErrorCode};
+use crate::error::{ApiError, ErrorCode, Reply};
 use crate::ivms101::{Ivms101, Person};
 pub use crate::typed::is_phone;
 
@@ -65,10 +65,42 @@ pub struct Customer {
     pub phone: Option<String>,
     pub name: Option<String>,
     pub accepts_remittances: bool,
-    /// Present only if a restore has lost the phone number and the name. Send them again.
+    /// Present only if a restore has lost the phone number or the name. Send both again, with null for one that it should not have.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schema(required = false)]
     pub details_lost: bool,
+    #[serde(skip)]
+    pub phone_lost: bool,
+    #[serde(skip)]
+    pub name_lost: bool,
+    /// The ledger at which this was read.
+    #[serde(skip)]
+    pub as_of: u64,
+}
+
+/// For whatever goes by these, and so must wait for one that is lost.
+impl Customer {
+    pub fn known_name(&self) -> Reply<Option<&str>> {
+        unless_lost(&self.name, self.name_lost, "name")
+    }
+
+    pub fn known_phone(&self) -> Reply<Option<&str>> {
+        unless_lost(&self.phone, self.phone_lost, "phone number")
+    }
+}
+
+/// A partner may get the error, so it names no customer.
+fn unless_lost<'a>(
+    detail: &'a Option<String>,
+    is_lost: bool,
+    what: &str,
+) -> Reply<Option<&'a str>> {
+    match is_lost {
+        true => Err(ErrorCode::TryLater.because(format!(
+            "a restore has lost the customer's {what}; send the same request once its firm has put the customer again"
+        ))),
+        false => Ok(detail.as_deref()),
+    }
 }
 
 #[derive(Debug, Serialize, ToSchema)]
@@ -336,6 +368,8 @@ pub struct Particulars {
     pub details: Details,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ivms101: Option<Ivms101>,
+    #[serde(skip)]
+    pub is_partly_erased: bool,
 }
 
 impl Particulars {

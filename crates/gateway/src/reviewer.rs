@@ -29,7 +29,8 @@ const RECHECK: Duration = Duration::from_secs(1);
 /// Reviews that end within this time of each other share a statement.
 const GATHERING_TIME: Duration = Duration::from_millis(5);
 const LOST_SENDER: &str =
-    "What the sender's firm said of it was lost in a restore, so it cannot be screened.";
+    "What the sender's firm said of it was lost in a restore, or erased, so it cannot be screened.";
+const ERASED_REQUEST: &str = "Its request was erased, so it cannot be screened.";
 
 #[derive(Clone)]
 pub struct Reviewer {
@@ -118,7 +119,16 @@ impl Reviewer {
                 }
                 Err(error) => !error.retry,
             },
-            _ if is_whole(&review) || review.proposal.subject.is_null() => false,
+            _ if is_whole(&review) => false,
+            // A request that was only lost comes back when the back end sends it again.
+            _ if review.proposal.subject.is_null() => {
+                matches!(self.books.has_erased_request(&review.id).await, Ok(true))
+                    && (self
+                        .orders
+                        .hold_for_a_person(&review.id, ERASED_REQUEST.into())
+                        .await)
+                        .is_ok()
+            }
             _ if self.awaits_details(&review).await => false,
             _ => self
                 .orders
@@ -195,5 +205,5 @@ impl Reviewer {
 fn is_whole(Review { proposal, .. }: &Review) -> bool {
     let lacks_sender =
         proposal.kind == "remittance_received" && proposal.subject["ivms101"].is_null();
-    !proposal.subject.is_null() && !lacks_sender
+    !proposal.subject.is_null() && !lacks_sender && proposal.subject["details_lost"] != true
 }

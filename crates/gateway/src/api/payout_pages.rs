@@ -76,7 +76,7 @@ async fn payouts(api: Shared, caller: Caller, uri: Uri) -> Reply {
 fn listed(it: &Payout) -> Markup {
     html! { tr {
         th scope="row" { a.clipped href={ "/office/payouts/" (it.id) } { (it.idempotency_key) } }
-        td { (words(it.status)) @if it.details_lost { ", rows lost" } } td { (customer_link(&it.from)) } td { (time(it.created_ms)) }
+        td { (words(it.status)) @if it.details_erased { ", rows erased" } @else if it.details_lost { ", rows lost" } } td { (customer_link(&it.from)) } td { (time(it.created_ms)) }
         td.number { (money(&it.amount, &it.asset)) }
         @for rows in [it.rows.total, it.rows.paid, it.rows.failed] { (number(&rows.to_string())) }
     } }
@@ -130,7 +130,8 @@ fn summary(it: &Payout) -> Markup {
         }
         @if let Some(cause) = it.pause_cause.and_then(explain).filter(|_| !has_ended) { p { strong { (cause) } } }
         @for delay in &it.delays { p { "The rows for " (delay.firm) " are being sent again, after " code { (name_of(delay.code)) } "." } }
-        @if it.details_lost { p { strong { "These books have lost its rows." } " They come back when the back end sends the same request again." } }
+        @if it.details_erased { p { strong { "Its rows were erased with the payer's personal details." } } }
+        @else if it.details_lost { p { strong { "These books have lost its rows." } " They come back when the back end sends the same request again." } }
         p {
             "The token " (it.ordered_by) " ordered it at " (time(it.created_ms)) " UTC, with the key " code { (it.idempotency_key) } "."
             @if let Some(token) = &it.approved_by { " The token " (token) " approved it." }

@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::{Books, untallied};
+use super::{Books, erasures, untallied};
 use crate::database::schema::{self, Contents};
 use crate::database::{Database, DatabaseError, Result, Session};
 
 /// A database that has had no tables for this long is not about to be restored.
 const EMPTY_TIME: Duration = Duration::from_secs(10);
 const PAUSE_BETWEEN_CHECKS: Duration = Duration::from_millis(200);
+/// The migration that makes that table.
+const ERASED_DETAILS: i64 = 1085;
 
 /// It excludes other gateways that are starting, before there is a row to lock.
 pub async fn setup_transaction(database: &Database) -> Result<Session> {
@@ -53,7 +55,11 @@ async fn inspect(database: &Database, session: &mut Session) -> Result<Contents>
 }
 
 async fn renew(database: &Database, session: &mut Session) -> Result<()> {
+    let notes_erasures = session.has_migration(ERASED_DETAILS).await?;
     session.migrate().await?;
+    if !notes_erasures {
+        erasures::note_earlier_erasures(session).await?;
+    }
     database.place().admit(session).await
 }
 

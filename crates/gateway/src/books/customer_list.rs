@@ -2,10 +2,10 @@
 
 use trellis_books::{Text, rows};
 
-use super::Books;
 use super::customers::show_customer;
 use super::paging::bad_cursor;
 use super::tables::decode;
+use super::{Books, Contact, read_head};
 use crate::database::Result;
 use crate::error::Reply;
 use crate::model::{CustomerPage, check_id};
@@ -27,10 +27,11 @@ impl Books {
         let profiles: Vec<_> = bodies.iter().take(limit).map(read).collect::<Result<_>>()?;
         let hashes = profiles.iter().filter_map(|it| it.details).collect();
         let details = self.details_of(&mut session, hashes).await?;
-        let contact = |hash| serde_json::from_str(details.get(&hash)?).ok();
-        let customers = profiles
-            .iter()
-            .map(|it| show_customer(it, it.details.map_or(Some(Default::default()), contact)));
+        let as_of = read_head(&mut session).await?.last.sequence;
+        let customers = profiles.iter().map(|it| {
+            let contact = Contact::read(it.details.map(|hash| details.get(hash)));
+            show_customer(it, contact, as_of)
+        });
         let last = profiles.last().filter(|_| bodies.len() > limit);
         Ok(CustomerPage {
             customers: customers.collect(),

@@ -8,7 +8,9 @@ use trellis_client::api::Address;
 use trellis_ledger::Hash;
 
 use super::Books;
-use super::details::{self, Contact, DetailsRow};
+use super::contact::Contact;
+use super::details::{self, DetailsRow};
+use super::kept::{Kept, Texts};
 use crate::clock::now_ms;
 use crate::database::{Result, Session};
 use crate::error::{ApiError, ErrorCode, Reply};
@@ -20,20 +22,21 @@ pub struct Known {
     /// The books' last.
     pub ledger: u64,
     pub row: Option<rows::Customer>,
-    /// `None` if a restore has lost it.
-    pub contact: Option<Contact>,
+    pub contact: Contact,
 }
 
-pub fn show_customer(profile: &Profile, contact: Option<Contact>) -> Customer {
-    let details_lost = contact.is_none();
-    let Contact { phone, name } = contact.unwrap_or_default();
+/// `as_of` is the ledger at which they were read.
+pub fn show_customer(profile: &Profile, contact: Contact, as_of: u64) -> Customer {
     Customer {
         id: profile.id.to_string(),
         address: Address(profile.address),
-        phone,
-        name,
+        details_lost: contact.has_lost_any(),
+        phone: contact.phone,
+        name: contact.name,
         accepts_remittances: profile.accepts_remittances,
-        details_lost,
+        phone_lost: contact.phone_lost,
+        name_lost: contact.name_lost,
+        as_of,
     }
 }
 
@@ -46,52 +49,55 @@ impl Books {
 
     /// The same salt and details give the same row, so this can put back one that was lost.
     pub async fn keep_salted(&self, customer: &Text, salt: Hash, details: String) -> Reply<Hash> {
-        self.keep_of_both(customer, None, salt, details).await
+        let now = self.working.head().last.sequence;
+        self.keep_of_both(customer, None, salt, details, now).await
     }
 
-    /// The same, and an erasure of the `other` customer deletes them too.
+    /// The same, and an erasure of the `other` customer deletes them too. So does any since the ledger `as_of`.
     pub async fn keep_of_both(
         &self,
         customer: &Text,
         other: Option<&Text>,
         salt: Hash,
         details: String,
+        as_of: u64,
     ) -> Reply<Hash> {
-        let mut row = self.details_row(customer, salt, details);
+        let mut row = DetailsRow::new(customer, salt, details, as_of);
         row.other_customer = other.map(Text::to_string);
         self.details.keep(row).await
     }
 
-    pub async fn keep_contact(&self, customer: &Text, contact: &Contact) -> Reply<Hash> {
+    pub async fn keep_contact(
+        &self,
+        customer: &Text,
+        contact: &Contact,
+        as_of: u64,
+    ) -> Reply<Hash> {
         let mut dated = serde_json::json!(contact);
         dated["since_ms"] = now_ms().max(self.working.head().close_time_ms).into();
-        let mut row = self.details_row(customer, Hash(rand::random()), dated.to_string());
+        let text = dated.to_string();
+        let mut row = DetailsRow::new(customer, contact.draw_salt(&text), text, as_of);
         row.phone.clone_from(&contact.phone);
         self.details.keep(row).await
     }
 
-    fn details_row(&self, customer: &Text, salt: Hash, details: String) -> DetailsRow {
-        DetailsRow::new(customer, salt, details, self.working.head().last.sequence)
-    }
-
-    /// `None` if they were erased, lost in a restore, or changed in the database.
-    pub async fn details(&self, hash: Hash) -> Reply<Option<String>> {
+    pub async fn details(&self, hash: Hash) -> Reply<Kept> {
         self.details.get(hash).await
     }
 
     /// The same for many.
-    pub async fn details_of(
-        &self,
-        session: &mut Session,
-        hashes: Vec<Hash>,
-    ) -> Result<HashMap<Hash, String>> {
+    pub async fn details_of(&self, session: &mut Session, hashes: Vec<Hash>) -> Result<Texts> {
         details::find(session, hashes).await
     }
 
     /// A number that matches nobody gets `try_later` while it could be among details that were lost.
     pub async fn customer(&self, name: &str) -> Reply<Option<Customer>> {
-        let Known { row, contact, .. } = self.known(&id_or_phone(name)?).await?;
-        Ok(row.map(|row| show_customer(&row.profile, contact)))
+        let Known {
+            row,
+            contact,
+            ledger,
+        } = self.known(&id_or_phone(name)?).await?;
+        Ok(row.map(|row| show_customer(&row.profile, contact, ledger)))
     }
 
     pub async fn known(&self, name: &Text) -> Reply<Known> {
@@ -101,7 +107,7 @@ impl Books {
             let hash = row.as_ref().and_then(|it| it.profile.details);
             let contact = self.contact(hash).await?;
             // A posting may have replaced the details between the two reads.
-            if contact.is_some() || std::mem::replace(&mut missed, hash) == hash {
+            if !contact.has_lost_both() || std::mem::replace(&mut missed, hash) == hash {
                 return Ok(Known {
                     ledger,
                     row,
@@ -112,12 +118,11 @@ impl Books {
     }
 
     /// That of a profile with these `details`.
-    pub async fn contact(&self, details: Option<Hash>) -> Reply<Option<Contact>> {
-        let Some(hash) = details else {
-            return Ok(Some(Contact::default()));
-        };
-        let text = self.details(hash).await?;
-        Ok(text.and_then(|it| serde_json::from_str(&it).ok()))
+    pub async fn contact(&self, details: Option<Hash>) -> Reply<Contact> {
+        Ok(Contact::read(match details {
+            Some(hash) => Some(self.details(hash).await?),
+            None => None,
+        }))
     }
 
     /// With the books' last ledger.

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::json;
 use trellis_books::records::details_hash;
 use trellis_books::rows::{Customer, Phone};
@@ -11,6 +11,8 @@ use trellis_books::{Table, Text};
 use trellis_ledger::Hash;
 
 use super::batcher::Batcher;
+use super::contact::Contact;
+use super::kept::{Kept, Texts};
 use crate::database::{Cell, Columns, Database, Key, Result, Session};
 use crate::error::Reply;
 use crate::ivms101::Person;
@@ -24,18 +26,15 @@ const DETAILS_PHONE: Key = Key {
     column: "phone",
     ..DETAILS_ID
 };
+const ERASED_ID: Key = Key {
+    table: "erased_details",
+    ..DETAILS_ID
+};
 const LOST_CUSTOMER: Key = Key {
     table: "lost_details",
     column: "customer",
 };
 const COLUMNS: &str = "SELECT id, customer, ledger, salt, details, phone, beneficiary";
-
-/// The details of a customer's profile.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Contact {
-    pub phone: Option<String>,
-    pub name: Option<String>,
-}
 
 #[derive(Serialize, sqlx::FromRow)]
 pub struct DetailsRow {
@@ -47,7 +46,7 @@ pub struct DetailsRow {
     #[serde(skip)]
     #[sqlx(skip)]
     pub(super) other_customer: Option<String>,
-    /// How far the books had come.
+    /// How far the books had come when these details were read. A later erasure covers them.
     #[sqlx(try_from = "Cell")]
     ledger: u64,
     #[sqlx(try_from = "Cell")]
@@ -89,7 +88,7 @@ impl DetailsRow {
 
 pub struct Details {
     writes: Batcher<DetailsRow, Hash>,
-    reads: Batcher<Hash, Option<String>>,
+    reads: Batcher<Hash, Kept>,
 }
 
 impl Details {
@@ -103,7 +102,7 @@ impl Details {
         };
         let read = async |database: Database, hashes: Vec<Hash>| {
             let found = find(&mut database.read().await?, hashes.clone()).await?;
-            Ok(hashes.iter().map(|hash| found.get(hash).cloned()).collect())
+            Ok(hashes.iter().map(|hash| found.get(*hash)).collect())
         };
         let (writer, reader) = (database.clone(), database.as_saved());
         Details {
@@ -116,12 +115,12 @@ impl Details {
         self.writes.ask(row).await
     }
 
-    pub async fn get(&self, hash: Hash) -> Reply<Option<String>> {
+    pub async fn get(&self, hash: Hash) -> Reply<Kept> {
         self.reads.ask(hash).await
     }
 }
 
-/// Passes over those that are there already.
+/// Passes over those that are there already. A trigger keeps out those that an erasure covers.
 pub(super) async fn insert(session: &mut Session, rows: &[DetailsRow]) -> Result<()> {
     let (mut rows, mut columns) = (Vec::from_iter(rows), Columns::default());
     // Twins that write the same rows in two orders would wait for each other.
@@ -142,9 +141,23 @@ pub(super) async fn insert(session: &mut Session, rows: &[DetailsRow]) -> Result
         .await
 }
 
-pub async fn find(session: &mut Session, hashes: Vec<Hash>) -> Result<HashMap<Hash, String>> {
-    let rows = find_rows(session, hashes).await?;
-    Ok(rows.into_iter().map(|row| (row.id, row.details)).collect())
+pub async fn find(session: &mut Session, mut hashes: Vec<Hash>) -> Result<Texts> {
+    #[derive(sqlx::FromRow)]
+    struct Erased {
+        #[sqlx(try_from = "Cell")]
+        id: Hash,
+        rest: Option<String>,
+    }
+    let rows = find_rows(session, hashes.clone()).await?.into_iter();
+    let mut found = HashMap::from_iter(rows.map(|row| (row.id, Kept::Present(row.details))));
+    hashes.retain(|it| !found.contains_key(it));
+    let erased: Vec<Erased> = session.select(ERASED_ID, hashes).await?;
+    found.extend(
+        erased
+            .into_iter()
+            .map(|Erased { id, rest }| (id, Kept::Erased { rest })),
+    );
+    Ok(Texts(found))
 }
 
 pub(super) async fn find_rows(session: &mut Session, hashes: Vec<Hash>) -> Result<Vec<DetailsRow>> {
@@ -176,8 +189,11 @@ pub async fn load_phones(session: &mut Session, phones: &mut Table<Phone>) -> Re
             claims.entry(phone).or_default().push((customer, row.id));
         }
     }
-    let sql = "SELECT 1 FROM lost_details AS lost WHERE NOT EXISTS (SELECT 1 FROM personal_details WHERE id = lost.id) LIMIT 1";
-    let some_are_lost = session.first::<()>(sql, vec![]).await?.is_some();
+    let lost = format!(
+        "lost_details AS lost WHERE NOT EXISTS (SELECT 1 FROM personal_details WHERE id = lost.id AND {})",
+        Contact::KNOWS_PHONE
+    );
+    let some_are_lost = session.has_rows(&lost).await?;
     phones.load(wanted.into_iter().map(|number| Phone {
         claims: claims.remove(number.as_str()).unwrap_or_default(),
         number,
@@ -202,7 +218,12 @@ pub async fn are_all_kept(database: &Database, hashes: BTreeSet<Hash>) -> Result
     }
     let mut session = database.even_if_behind().rows().await?;
     let kept: Vec<(i64,)> = session
-        .query_by("SELECT COUNT(*)", DETAILS_ID, hashes.iter().collect(), "")
+        .query_by(
+            "SELECT COUNT(*)",
+            DETAILS_ID,
+            hashes.iter().collect(),
+            &format!("AND {}", Contact::KNOWS_PHONE),
+        )
         .await?;
     Ok(kept == [(hashes.len() as i64,)])
 }
@@ -220,21 +241,7 @@ pub async fn follow_profiles(session: &mut Session, customers: &Table<Customer>)
     }
     session.delete(LOST_CUSTOMER, changed).await?;
     session.delete(DETAILS_ID, replaced).await?;
-    let sql = "INSERT INTO lost_details (customer, id) SELECT customer, id FROM given
-        WHERE NOT EXISTS (SELECT 1 FROM personal_details WHERE id = given.id) ON CONFLICT (customer) DO UPDATE SET id = excluded.id";
-    session.execute_given(LOST_CUSTOMER.table, &new, sql).await
-}
-
-/// What was written since an erasure stays, also if that ledger is posted again.
-pub async fn erase(session: &mut Session, erased: &[(Text, u64)]) -> Result<()> {
-    let rows = erased
-        .iter()
-        .map(|(customer, ledger)| json!({ "customer": customer, "ledger": ledger }));
-    let sql = "DELETE FROM personal_details WHERE id IN (
-        SELECT kept.id FROM given JOIN personal_details AS kept ON kept.customer = given.customer AND kept.ledger < given.ledger
-        UNION ALL
-        SELECT kept.id FROM given JOIN personal_details AS kept ON kept.other_customer = given.customer AND kept.ledger < given.ledger)";
-    session
-        .execute_given(DETAILS_ID.table, &Vec::from_iter(rows), sql)
-        .await
+    let sql = format!("INSERT INTO lost_details (customer, id) SELECT customer, id FROM given
+        WHERE NOT EXISTS (SELECT 1 FROM personal_details WHERE id = given.id AND {}) ON CONFLICT (customer) DO UPDATE SET id = excluded.id", Contact::KNOWS_BOTH);
+    session.execute_given(LOST_CUSTOMER.table, &new, &sql).await
 }

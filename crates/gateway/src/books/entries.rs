@@ -297,9 +297,11 @@ impl Books {
                 Source::Refund { of, .. } => Some(format!("pay_{of}")),
                 Source::Remittance { .. } => None,
             };
-            let text = credit.details.and_then(|hash| details.get(&hash));
-            let told = text.and_then(|text| serde_json::from_str(text).ok());
-            let details_lost = credit.details.is_some() && text.is_none();
+            let told = credit
+                .details
+                .and_then(|hash| details.get(hash).particulars());
+            let details_lost =
+                credit.details.is_some() && told.as_ref().is_none_or(|it| it.is_partly_erased);
             let told = told.unwrap_or_default();
             (
                 *reference,

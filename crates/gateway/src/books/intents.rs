@@ -181,7 +181,10 @@ impl Books {
         let is_open = request.status == RequestToPayStatus::Open;
         Ok(ScannedRequest {
             firm: self.firm().into(),
-            name: payee.and_then(|it| it.name).filter(|_| is_open),
+            name: match payee.filter(|_| is_open) {
+                Some(payee) => payee.known_name()?.map(String::from),
+                None => None,
+            },
             status: request.status,
             amount: request.amount,
             asset: request.asset,

@@ -52,8 +52,11 @@ impl Books {
         let hashes = answers.iter().filter_map(|it| it.answer.details());
         let details = self.details_of(session, hashes.collect()).await?;
         let show = |it: &Answered| {
-            let told = it.answer.details().and_then(|hash| details.get(&hash));
-            self.show_payment(it, told.and_then(|text| serde_json::from_str(text).ok()))
+            let told = it
+                .answer
+                .details()
+                .and_then(|hash| details.get(hash).particulars());
+            self.show_payment(it, told)
         };
         Ok(answers.iter().filter_map(show).collect())
     }
@@ -107,7 +110,8 @@ fn show_order(
     told: Option<Particulars>,
 ) -> Payment {
     let (kind, firm, refund_of) = kind_of(&order.to);
-    let details_lost = order.details.is_some() && told.is_none();
+    let details_lost =
+        order.details.is_some() && told.as_ref().is_none_or(|it| it.is_partly_erased);
     let told = told.unwrap_or_default();
     let mut payment = Payment {
         idempotency_key: Some(order.key.text.to_string()),

@@ -75,6 +75,7 @@ impl Books {
             created_ms: payout.created_ms,
             delays: Vec::new(),
             details_lost: false,
+            details_erased: false,
         }
     }
 
@@ -88,7 +89,8 @@ impl Books {
         self.load_names(&mut session, assets).await?;
         let kept = self.details_of(&mut session, hashes).await?;
         let show = |it: &Payout| model::Payout {
-            details_lost: !kept.contains_key(&it.order.details),
+            details_lost: kept.get(it.order.details).shown().is_none(),
+            details_erased: kept.get(it.order.details).is_erased(),
             ..self.show_payout(it)
         };
         Ok(payouts.iter().map(show).collect())
@@ -134,7 +136,7 @@ impl Books {
         let hashes = refusals.filter_map(|it| it.answer.details()).collect();
         let messages = self.details_of(&mut session, hashes).await?;
         let with_message = |Answered { id, answer, .. }| {
-            let message = answer.details().and_then(|it| messages.get(&it).cloned());
+            let message = answer.details().and_then(|it| messages.get(it).shown());
             (id, (answer, message))
         };
         Ok(answers.into_iter().map(with_message).collect())

@@ -76,7 +76,7 @@ impl Books {
                         refused_ms,
                     }: Refused| {
             let (error, attempt) = (ApiError::from(refusal.reason), refusal.attempt.as_ref());
-            let message = refusal.details.and_then(|it| messages.get(&it).cloned());
+            let message = refusal.details.and_then(|it| messages.get(it).shown());
             RefusedKey {
                 idempotency_key: refused_ms.map(|_| refusal.key.text.to_string()),
                 code: error.code,

@@ -5,14 +5,13 @@
 //!     └──────────────────────┘
 //! ```
 
-use std::collections::HashMap;
-
 use serde_json::json;
 use trellis_books::records::{self, Reviewed};
 use trellis_books::{Money, Text};
 use trellis_ledger::Hash;
 
 use super::Books;
+use super::kept::{Kept, Texts};
 use super::tables::decode;
 use crate::database::{Result, Session};
 use crate::error::{ErrorCode, Reply};
@@ -25,6 +24,7 @@ pub const BLOCKED: &str = "The customer was blocked when it arrived.";
 pub const FOUND_AGAIN: &str =
     "The books may have been restored, so it may have been held or refused before.";
 const LOST: &str = "This text was lost in a restore.";
+const ERASED: &str = "This text was erased.";
 
 impl Books {
     pub async fn review(&self, id: &str) -> Reply<Review> {
@@ -40,6 +40,14 @@ impl Books {
         let id = Text::new(id).ok();
         let found = self.look(move |rows| rows.tables.reviews.get(id.as_ref()?).cloned());
         (found.await?).ok_or_else(|| ErrorCode::NotFound.because("there is no review with that id"))
+    }
+
+    /// Whether it is of an order whose request has been erased.
+    pub async fn has_erased_request(&self, review: &str) -> Reply<bool> {
+        Ok(match self.review_row(review).await?.of {
+            Reviewed::Order { details, .. } => self.details(details).await?.is_erased(),
+            Reviewed::Credit { .. } => false,
+        })
     }
 
     /// From the one after the review whose id is `cursor`.
@@ -102,9 +110,7 @@ impl Books {
         let show = |row: &records::Review| {
             let proposal = match &row.of {
                 Reviewed::Order { payee, details, .. } => {
-                    let held = texts
-                        .get(details)
-                        .and_then(|it| serde_json::from_str(it).ok());
+                    let held = texts.get(*details).parse().shown();
                     self.propose_order(&row.customer, row.money, payee.as_ref(), held)
                 }
                 Reviewed::Credit { .. } => self.propose_credit(row, entries.next().flatten()),
@@ -127,7 +133,7 @@ impl Books {
         let field = |name: &str| subject[name].as_str().map(String::from);
         Proposal {
             direction: Direction::Out,
-            kind: kind.unwrap_or_else(|| "payment".into()),
+            kind: kind.unwrap_or_else(|| "unknown".into()),
             customer: payer.to_string(),
             amount: self.assets().format(money.asset, money.amount),
             asset: self.assets().code(money.asset),
@@ -151,8 +157,12 @@ impl Books {
     }
 }
 
-fn show_review(row: &records::Review, proposal: Proposal, texts: &HashMap<Hash, String>) -> Review {
-    let text = |hash: Hash| texts.get(&hash).map_or(LOST, String::as_str).to_owned();
+fn show_review(row: &records::Review, proposal: Proposal, texts: &Texts) -> Review {
+    let text = |hash: Hash| match texts.get(hash) {
+        Kept::Present(text) => text,
+        Kept::Lost => LOST.into(),
+        Kept::Erased { .. } => ERASED.into(),
+    };
     let state = ReviewState::from(row.state);
     let (verdict, decided_ms) = row.verdict.clone().filter(|_| !row.is_open()).unzip();
     Review {

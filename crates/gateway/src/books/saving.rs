@@ -13,7 +13,7 @@ use trellis_books::rows::Head;
 use super::memory::Progress;
 use super::tables::{decode, encode};
 use super::working::{Unsaved, WorkingSet};
-use super::{details, history, tables};
+use super::{history, tables};
 use crate::database::{Database, DatabaseError, Result, Session, tallies};
 
 /// A transaction takes no more ledgers once it has this many rows, which is about half a second's work.
@@ -97,7 +97,7 @@ impl Saver {
         super::addresses::close_blocks(session, &changes.addresses).await?;
         tables::follow(session, changes).await?;
         super::remittances::follow(session, posted, &self.firm).await?;
-        details::erase(session, &posted.erased).await?;
+        super::erasures::erase(session, &posted.erased).await?;
         if let Some(trust) = trust {
             let params = vec![encode(trust).as_str().into()];
             session

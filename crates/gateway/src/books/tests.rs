@@ -380,18 +380,21 @@ async fn an_erasure_also_erases_from_a_restored_backup_and_spares_later_details(
     }))
     .await;
     assert_eq!(
-        it.books.details(anns).await.unwrap().as_deref(),
-        Some("Ann Okoye")
+        it.books.details(anns).await.unwrap(),
+        Kept::Present("Ann Okoye".into())
     );
     it.change(Change::Erasure(text("ann"))).await;
-    assert_eq!(it.books.details(anns).await.unwrap(), None);
+    assert!(it.books.details(anns).await.unwrap().is_erased());
 
     let later = keep(&it, "ann", "Ann Lee").await;
     start_over(&it.books).await;
     let backed_up = keep(&it, "ann", "Ann Okoye").await;
     it.accept(&[]).await;
     for (hash, is_kept) in [(backed_up, false), (later, true), (bobs, true)] {
-        assert_eq!(it.books.details(hash).await.unwrap().is_some(), is_kept);
+        assert_eq!(
+            it.books.details(hash).await.unwrap().shown().is_some(),
+            is_kept
+        );
     }
 }
 
@@ -497,9 +500,13 @@ async fn ledgers_that_wait_to_be_saved_are_decided_from_and_saved_as_one(mut it:
 async fn a_reader_of_phone_numbers_learns_of_unsaved_customers_and_of_lost_details(mut it: Stage) {
     let contact = Contact {
         phone: Some("+15550100".into()),
-        name: None,
+        ..Contact::default()
     };
-    let kept = it.books.keep_contact(&text("bob"), &contact).await.unwrap();
+    let kept = it
+        .books
+        .keep_contact(&text("bob"), &contact, 0)
+        .await
+        .unwrap();
     let mut held = it.books.database.transaction().await.unwrap();
     saving::lock_head(&mut held).await.unwrap();
     let mut phones = Phones::default();
@@ -544,10 +551,10 @@ async fn a_start_learns_addresses_from_their_blocks(mut it: Stage) {
 async fn a_phone_number_that_was_just_read_follows_the_next_ledger(mut it: Stage) {
     let contact = Contact {
         phone: Some("+15550100".into()),
-        name: None,
+        ..Contact::default()
     };
     for (customer, has_it) in [("bob", true), ("bob", false), ("cat", true)] {
-        let kept = it.books.keep_contact(&text(customer), &contact).await;
+        let kept = it.books.keep_contact(&text(customer), &contact, 0).await;
         let profile = Profile {
             details: has_it.then_some(kept.unwrap()),
             ..NORTH.profile(customer)

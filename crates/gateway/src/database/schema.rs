@@ -35,6 +35,12 @@ impl Session {
         }
     }
 
+    pub async fn has_migration(&mut self, version: i64) -> Result<bool> {
+        Ok(versions(self)
+            .await?
+            .is_some_and(|it| it.contains(&version)))
+    }
+
     pub async fn is_up_to_date(&mut self) -> Result<bool> {
         let done = versions(self).await?.unwrap_or_default();
         Ok(self

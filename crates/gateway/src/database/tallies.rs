@@ -21,6 +21,7 @@ const TABLES: &[(i64, &str)] = &[
      offers recalls inquiries told rations webhook_cursor webhooks payout_leases",
     ),
     (1080, "owed_blocks"),
+    (1085, "erased_details"),
 ];
 /// SQLite has these in files of their own.
 const BESIDE_SQLITE: [&str; 2] = ["promise", "owed_blocks"];

@@ -27,7 +27,7 @@ pub enum Direction {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Proposal {
     pub direction: Direction,
-    /// The kind of the payment, or of the credit's entry.
+    /// The kind of the payment, or of the credit's entry. It is `unknown` while `subject` is null.
     pub kind: String,
     /// The customer's id.
     pub customer: String,
@@ -36,8 +36,8 @@ pub struct Proposal {
     /// The other side: a customer's id, a payee at `firm`, or an address.
     pub counterparty: Option<String>,
     pub firm: Option<String>,
-    /// The whole request of a payment, or the whole `Entry` of a credit. Null if a restore has lost the request.
-    #[schema(value_type = Object)]
+    /// The whole request of a payment, or the whole `Entry` of a credit. Null if a restore has lost the request, or it was erased.
+    #[schema(value_type = Option<Object>, required = true)]
     pub subject: serde_json::Value,
 }
 

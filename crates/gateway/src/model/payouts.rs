@@ -56,11 +56,15 @@ pub struct Payout {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(required = false)]
     pub delays: Vec<PayoutDelay>,
-    /// Present only if a restore has lost the rows, or the payer was erased. No more are paid until the same request is sent
-    /// again. Webhooks leave it out.
+    /// Present only if a restore has lost the rows, or the payer was erased. No more are paid. Rows that were lost come back when
+    /// the same request is sent again. Webhooks leave it out.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schema(required = false)]
     pub details_lost: bool,
+    /// Present only if the payer was erased, so that the rows never come back. Webhooks leave it out.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    pub details_erased: bool,
 }
 
 /// How many rows have each status.

@@ -59,19 +59,23 @@ impl Orders {
             ..refusal.reason.into()
         };
         if let Some(hash) = refusal.details {
-            error.message = self.books.details(hash).await?.unwrap_or(error.message);
+            error.message = self
+                .books
+                .details(hash)
+                .await?
+                .shown()
+                .unwrap_or(error.message);
         }
         Ok(error)
     }
 
     async fn show(&self, answered: &Answered, told: Option<Particulars>) -> Reply<Payment> {
-        let text = async || match answered.answer.details() {
-            Some(hash) => self.books.details(hash).await,
-            None => Ok(None),
-        };
         let told = match (&answered.answer, told) {
             (Answer::Refused(refusal), _) => return Err(self.show_refusal(refusal).await?),
-            (_, None) => text().await?.and_then(|it| serde_json::from_str(&it).ok()),
+            (_, None) => match answered.answer.details() {
+                Some(hash) => self.books.details(hash).await?.particulars(),
+                None => None,
+            },
             (_, told) => told,
         };
         Ok(self

@@ -37,13 +37,13 @@ impl Orders {
         for _ in 0..2 {
             let known = self.books.known(&id).await?;
             let since = *first_read.get_or_insert(known.ledger);
-            let contact = merge(known.contact.clone(), details);
-            let [before, after] =
-                [&known.contact, &contact].map(|it| it.as_ref()?.phone.as_deref());
+            let hash = known.row.as_ref().and_then(|it| it.profile.details);
+            let contact = known.contact.with(details, hash);
+            let [before, after] = [&known.contact, &contact].map(|it| it.phone.as_deref());
             if before.is_some() && before != after && !may_take_phone {
                 return Err(ErrorCode::Forbidden.because("changing or removing a phone number redirects money, so it also needs the scope \"pay\""));
             }
-            if known.contact.is_none() && contact.is_some() && !may_take_phone {
+            if known.contact.phone_lost && contact != known.contact && !may_take_phone {
                 return Err(ErrorCode::Forbidden.because("this customer's details were lost in a restore and may hold a phone number, so replacing them also needs the scope \"pay\""));
             }
             let phone = after
@@ -57,7 +57,7 @@ impl Orders {
                 .accepts_remittances
                 .unwrap_or(profile.accepts_remittances);
             let (shown, change) = (
-                show_customer(&profile, contact),
+                show_customer(&profile, contact, since),
                 Change::Customer {
                     profile,
                     phone,
@@ -122,14 +122,14 @@ impl Orders {
     }
 
     /// The customer's profile with that contact, which is kept first.
-    async fn profile(&self, id: &Text, known: Known, contact: &Option<Contact>) -> Reply<Profile> {
+    async fn profile(&self, id: &Text, known: Known, new: &Contact) -> Reply<Profile> {
         let mut profile = known
             .row
             .map_or_else(|| self.new_profile(id), |row| Ok(row.profile))?;
-        if let Some(new) = contact.as_ref().filter(|_| *contact != known.contact) {
+        if *new != known.contact {
             profile.details = match *new == Contact::default() {
                 true => None,
-                false => Some(self.books.keep_contact(id, new).await?),
+                false => Some(self.books.keep_contact(id, new, known.ledger).await?),
             };
         }
         Ok(profile)
@@ -207,18 +207,6 @@ impl Orders {
         }
         Err(unrecorded(Decision::Overtaken))
     }
-}
-
-/// A contact that was lost stays so, until a request gives a part of it.
-fn merge(present: Option<Contact>, given: &CustomerDetails) -> Option<Contact> {
-    if given.phone.is_none() && given.name.is_none() {
-        return present;
-    }
-    let present = present.unwrap_or_default();
-    Some(Contact {
-        phone: given.phone.clone().unwrap_or(present.phone),
-        name: given.name.clone().unwrap_or(present.name),
-    })
 }
 
 fn record_of(customer: &Text, controls: &Controls, assets: &Assets) -> Reply<records::Controls> {

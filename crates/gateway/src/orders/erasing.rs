@@ -29,9 +29,9 @@ impl Orders {
             }
         }
         let deadline = Instant::now() + PATIENCE;
-        while self.books.is_being_erased(&id).await? {
+        while self.books.is_being_erased(&id).await? || !self.books.database.scrub().await? {
             if Instant::now() > deadline {
-                let why = "the audit log is still being gone through; send the same request again";
+                let why = "the audit log is still being gone through, or a long read still sees the details; send the same request again";
                 return Err(ErrorCode::TryLater.because(why));
             }
             sleep(POLL).await;

@@ -149,11 +149,11 @@ impl Orders {
         let found = self.books.look(move |rows| {
             let is_clear = placement.is_clear(rows, network, &grounds);
             let row = rows.tables.customers.get(&placement.order.payer)?;
-            is_clear.then(|| row.profile.clone())
+            is_clear.then(|| (row.profile.clone(), rows.head.last.sequence))
         });
-        let profile = found.await.ok()??;
-        let contact = self.books.contact(profile.details).await.ok()??;
-        Some(show_customer(&profile, Some(contact)))
+        let (profile, ledger) = found.await.ok()??;
+        let contact = self.books.contact(profile.details).await.ok()?;
+        Some(show_customer(&profile, contact, ledger))
     }
 
     /// Returns once the books have an answer under the key. `transfers` gets each that is sent for it meanwhile.

@@ -81,9 +81,12 @@ impl Orders {
         let records::Reviewed::Order { details, .. } = row.of else {
             return Ok(false);
         };
-        let held = self.books.details(details).await?.unwrap_or_default();
-        Ok(serde_json::from_str(&held)
-            .is_ok_and(|it: serde_json::Value| it["awaits_back_end"] == true))
+        let held = self
+            .books
+            .details(details)
+            .await?
+            .parse::<serde_json::Value>();
+        Ok(held.shown().is_none_or(|it| it["awaits_back_end"] == true))
     }
 
     /// `None` unless the screening service gives a verdict.

@@ -183,7 +183,7 @@ impl Authorizer {
             reference,
         };
         let kept = self.offers.keep(
-            &self.books,
+            welcome.as_of,
             offered,
             customer,
             announcement.salt,

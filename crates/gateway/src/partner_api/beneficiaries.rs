@@ -5,7 +5,7 @@ use trellis_books::records::{Credit, Source};
 use trellis_books::{Books as Rows, Id};
 
 use crate::books::Books;
-use crate::error::{ErrorCode, Reply};
+use crate::error::Reply;
 use crate::ivms101::Person;
 use crate::model::Particulars;
 use crate::partners::{Beneficiary, HOLDING_TIME};
@@ -33,9 +33,13 @@ pub async fn find(books: &Books, firm: &str, sent: Sent) -> Reply<Beneficiary> {
     let Some(details) = kept.await? else {
         return Ok(Beneficiary::NotYet);
     };
-    let lost = || ErrorCode::TryLater.because("it lacks the details of that remittance");
-    let details = books.details(details).await?.ok_or_else(lost)?;
-    Ok(Beneficiary::Paid(payee_in(&details).map(Box::new)))
+    let details = books
+        .details(details)
+        .await?
+        .needed("the details of that remittance")?;
+    Ok(Beneficiary::Paid(
+        details.and_then(|it| payee_in(&it)).map(Box::new),
+    ))
 }
 
 fn paid_by<'a>(rows: &'a mut Rows, firm: &str, [reference, id]: Sent) -> Option<&'a Credit> {

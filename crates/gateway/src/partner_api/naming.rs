@@ -101,7 +101,7 @@ impl Naming {
         let known = self.books.known(&id_or_phone(phone)?).await?;
         let token = self.token(firm, phone, &known)?;
         let row = (known.row).filter(|it| it.profile.accepts_remittances && !it.controls.blocked);
-        let masked_name = known.contact.and_then(|it| it.name).map(|it| masked(&it));
+        let masked_name = known.contact.name.map(|it| masked(&it));
         Ok(row
             .zip(token)
             .map(|(row, token)| (row.profile.id.to_string(), Match { masked_name, token })))
@@ -128,10 +128,10 @@ impl Naming {
         let Some(row) = &known.row else {
             return Ok(None);
         };
-        let contact = known
-            .contact
-            .as_ref()
-            .ok_or_else(ApiError::phone_in_doubt)?;
+        let contact = &known.contact;
+        if contact.name_lost {
+            return Err(ApiError::phone_in_doubt());
+        }
         let subject =
             trellis_ledger::encode(&(firm, phone, row.profile.id.as_str(), &contact.name));
         let token = self.books.keys().id("payee", "payee token", &subject);

@@ -45,6 +45,8 @@ pub struct Welcome {
     pub disclosure: Disclosure,
     /// The name and the number that the payee was taken to have.
     pub premise: Option<Premise>,
+    /// The ledger at which those were read.
+    pub as_of: u64,
 }
 
 impl Payees {
@@ -189,7 +191,7 @@ impl Payees {
             )
         };
         let pseudonym = self.books.keys().pseudonym(firm, &customer.id);
-        let mut known = Person::of_customer(&pseudonym, customer.name.as_deref());
+        let mut known = Person::of_customer(&pseudonym, customer.known_name()?);
         let mut particulars = announcement.particulars(known.clone());
         if !announcement.is_refund {
             if let Some((name, named)) = customer
@@ -222,6 +224,7 @@ impl Payees {
             particulars = announcement.particulars(known.clone());
         }
         Ok(Welcome {
+            as_of: customer.as_of,
             credit: Credit {
                 customer: id_or_phone(&customer.id)?,
                 money: money.into(),
@@ -329,11 +332,9 @@ impl Payees {
                 }
                 let (customer, details) = (row.profile.id.clone(), row.profile.details);
                 let premise = Premise::Details { customer, details };
-                Ok((
-                    show_customer(&row.profile, contact),
-                    disclosure,
-                    Some(premise),
-                ))
+                let customer = show_customer(&row.profile, contact, known.ledger);
+                customer.known_name()?;
+                Ok((customer, disclosure, Some(premise)))
             }
         }
     }
@@ -355,11 +356,6 @@ fn check_beneficiary(
 ) -> Reply<()> {
     let payee = &announcement.payee;
     let why = match (&announcement.beneficiary, &customer.name) {
-        (Some(_), _) if customer.details_lost => {
-            return Err(
-                ErrorCode::TryLater.because(format!("a restore has lost the name of {payee}"))
-            );
-        }
         (Some(named), Some(name)) if !named.answers_to(name) => {
             format!("{payee} is not the beneficiary that was named; look the payee up")
         }

@@ -113,11 +113,11 @@ impl Issuer {
     }
 
     async fn has_another_reference(&self, credit: &Credit, notice: &TreasuryNotice) -> Reply<bool> {
-        let details = self
-            .books
-            .details(credit.details.unwrap_or_default())
-            .await?;
-        let sent = details.and_then(|it| serde_json::from_str::<Particulars>(&it).ok());
+        let Some(hash) = credit.details else {
+            return Ok(false);
+        };
+        let sent = self.books.details(hash).await?.parse::<Particulars>();
+        let sent = sent.needed("the details of that remittance")?;
         Ok(sent.is_some_and(|it| it.details.get(BANK_REFERENCE) != Some(&notice.bank_reference)))
     }
 }

@@ -51,7 +51,8 @@ impl Payouts {
             let in_row = |error: ApiError| error.code.because(format!("row {row}: {error}"));
             let (id, details) = found.map_err(in_row)?;
             if let Some(name) = name {
-                check_name(&name, details.map(|it| contacts.get(&it))).map_err(in_row)?;
+                check_name(&name, Contact::read(details.map(|it| contacts.get(it))))
+                    .map_err(in_row)?;
             }
             item.to = id.to_string();
         }
@@ -80,13 +81,10 @@ impl Payouts {
     }
 }
 
-/// `contact` is `None` for a customer who has none, and holds `None` if it was lost.
-fn check_name(name: &str, contact: Option<Option<&String>>) -> Reply<()> {
-    let lost = || {
-        ErrorCode::TryLater.because("a restore has lost the payee's name; put that customer again")
-    };
-    let contact = contact.map(|it| it.ok_or_else(lost)).transpose()?;
-    match contact.and_then(|it| serde_json::from_str::<Contact>(it).ok()?.name) {
+fn check_name(name: &str, contact: Contact) -> Reply<()> {
+    match contact.name {
+        _ if contact.name_lost => Err(ErrorCode::TryLater
+            .because("a restore has lost the payee's name; put that customer again")),
         Some(known) if names_agree(&known, name) => Ok(()),
         _ => Err(ErrorCode::Declined.because("the payee does not have that name")),
     }

@@ -95,7 +95,7 @@ impl Sealed {
 }
 
 impl Manifest {
-    /// `None` if it has been lost.
+    /// `None` if it has been lost or erased.
     pub async fn load(books: &Books, hash: Hash) -> Reply<Option<Manifest>> {
         load(books, hash).await
     }
@@ -109,6 +109,5 @@ impl Manifest {
 }
 
 async fn load<T: DeserializeOwned>(books: &Books, hash: Hash) -> Reply<Option<T>> {
-    let text = books.details(hash).await?;
-    Ok(text.and_then(|it| serde_json::from_str(&it).ok()))
+    Ok(books.details(hash).await?.parse().shown())
 }

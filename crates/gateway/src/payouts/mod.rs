@@ -15,6 +15,7 @@
 
 mod customers;
 mod doubts;
+mod erasing;
 mod file;
 mod items;
 mod lane;

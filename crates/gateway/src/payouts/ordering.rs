@@ -11,8 +11,9 @@ use trellis_books::{Credential, Decision, Grounds, Id, Money, PayoutPlacement, R
 use trellis_ledger::Hash;
 
 use super::Payouts;
-use super::file::{File, Manifest};
+use super::file::File;
 use super::request::Format;
+use crate::books::Kept;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::intake::grounds;
 use crate::model::{self, id_or_phone, to_text};
@@ -118,7 +119,7 @@ impl Payouts {
 
     /// If a restore has lost the rows.
     async fn put_back(&self, order: &PayoutOrder, mut file: File) -> Reply<()> {
-        if Manifest::load(&self.books, order.details).await?.is_some() {
+        if self.books.details(order.details).await? != Kept::Lost {
             return Ok(());
         }
         if let Err(error @ ApiError { retry: true, .. }) =

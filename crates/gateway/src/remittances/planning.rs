@@ -61,6 +61,7 @@ impl Remittances {
         );
         order.purpose = remittance.request.pays_request.map(Purpose::Request);
         let unowned = self.check_owner(order).await?;
+        let as_of = sender.as_of;
         let announcement = self.announce(remittance, sender, &order.key).await?;
         let partners = &self.counterparts(firm)?.partners;
         let (to, (received, fee, exchange)) = tokio::try_join!(
@@ -104,7 +105,9 @@ impl Remittances {
         (order.received, order.fee) = (received.into(), fee);
         order.quote = remittance.quote.as_ref().map(|it| Id::of(it.nonce));
         plan.premises.extend(unowned);
-        let payee = self.play_own_parts(&mut plan, placement, present).await?;
+        let payee = self
+            .play_own_parts(&mut plan, placement, present, as_of)
+            .await?;
         if firm == self.books.firm() {
             plan.note_described(payee.clone().map(Box::new));
         }
@@ -117,6 +120,7 @@ impl Remittances {
                 own_payee,
                 plan.announcement.salt,
                 told.encode(),
+                as_of,
             )
             .await?;
         order.details = Some(plan.details);
@@ -143,18 +147,19 @@ impl Remittances {
             .originator
             .clone()
             .map(|it| it.with_account(&pseudonym));
-        let originator = given.or_else(|| Person::of_customer(&pseudonym, sender.name.as_deref()));
+        let originator = match given {
+            None => Person::of_customer(&pseudonym, sender.known_name()?),
+            given => given,
+        };
         // A refund cannot be given an originator, and both firms have the record of the remittance that it returns.
-        if originator.is_none() && !is_refund {
-            if sender.details_lost {
-                return Err(ErrorCode::TryLater.because("a restore has lost the sender's name; put the customer again, and then send the same request"));
-            } else if sender.name.is_some() {
-                return Err(ErrorCode::BadRequest.because("IVMS101 has room for 100 characters of a name, and the sender's is longer; give an originator"));
-            }
+        if originator.is_none() && !is_refund && sender.name.is_some() {
+            return Err(ErrorCode::BadRequest.because("IVMS101 has room for 100 characters of a name, and the sender's is longer; give an originator"));
         }
         let mut details = request.details.clone();
-        if let Some(phone) = sender.phone {
-            details.entry("sender_phone".into()).or_insert(phone);
+        if !details.contains_key("sender_phone")
+            && let Some(phone) = sender.known_phone()?
+        {
+            details.insert("sender_phone".into(), phone.into());
         }
         self.name_owner(key.text.as_str(), &mut details).await?;
         check_details(&details)?;
@@ -250,6 +255,7 @@ impl Remittances {
         plan: &mut Plan,
         placement: &mut Placement,
         present: &Present<'_>,
+        as_of: u64,
     ) -> Reply<Option<Person>> {
         // Its reference follows from its append, so the screening service gets another.
         let (own, reference) = (self.books.firm(), Id(rand::random()));
@@ -281,6 +287,7 @@ impl Remittances {
             Some(&placement.order.payer),
             Hash(rand::random()),
             welcome.particulars.encode(),
+            as_of,
         );
         welcome.credit.details = Some(kept.await?);
         if is_phone(&plan.announcement.payee) {

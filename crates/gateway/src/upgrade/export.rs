@@ -127,6 +127,7 @@ impl<'a> Export<'a> {
             Contact {
                 phone: row.phone,
                 name: row.name,
+                ..Contact::default()
             },
         );
         let limits: Amounts = serde_json::from_str(row.daily_limits.as_deref().unwrap_or("{}"))?;

@@ -2,6 +2,7 @@
 //! index by customer: the audit log, and whom partners asked about. Those are gone through here, a page at a time, so that no
 //! payment waits. A restored database posts the erasure again, and so does this again too. A rebuild, which keeps both logs, does not.
 
+mod deleting;
 mod old_webhooks;
 mod redaction;
 
@@ -12,11 +13,14 @@ use std::time::Duration;
 use serde_json::json;
 use tokio::time::sleep;
 use trellis_books::Text;
+use trellis_books::records::Review;
+use trellis_books::rows::Customer;
 use trellis_ledger::Hash;
 
-use self::redaction::Subject;
-use super::Books;
+pub use self::deleting::{erase, note_earlier_erasures};
+use self::redaction::{Subject, review_of};
 use super::audit_chain::page_after;
+use super::{Books, Contact, details, tables};
 use crate::database::{Cell, Result, Session};
 
 const POLL: Duration = Duration::from_secs(1);
@@ -30,6 +34,8 @@ struct Unfinished {
     ledger: u64,
     /// Those that it is known to have had, with spaces between.
     phones: String,
+    /// One on each line.
+    names: String,
     #[sqlx(try_from = "Cell")]
     done_entry: u64,
     #[sqlx(try_from = "Cell")]
@@ -38,13 +44,21 @@ struct Unfinished {
 
 /// Call it while the customers' details are still there.
 pub async fn begin(session: &mut Session, erased: &[(Text, u64)]) -> Result<()> {
-    let row = |(customer, ledger): &(Text, u64)| json!({ "customer": customer, "ledger": ledger });
+    let mut rows = Vec::new();
+    for (customer, ledger) in erased {
+        let saved = tables::find::<Customer>(session, std::slice::from_ref(customer)).await?;
+        let hash = saved.first().and_then(|it| it.profile.details);
+        let texts = details::find(session, Vec::from_iter(hash)).await?;
+        let name = Contact::read(hash.map(|it| texts.get(it))).name;
+        rows.push(
+            json!({ "customer": customer, "ledger": ledger, "names": name.unwrap_or_default() }),
+        );
+    }
     let sql = "INSERT INTO erasures SELECT customer, ledger,
         COALESCE((SELECT string_agg(phone, ' ') FROM personal_details AS kept WHERE kept.customer = given.customer), ''),
-        0, (SELECT COALESCE(MAX(sequence), 0) FROM audit) FROM given
+        0, (SELECT COALESCE(MAX(sequence), 0) FROM audit), names FROM given
         WHERE NOT EXISTS (SELECT 1 FROM finished_erasures AS done WHERE done.customer = given.customer AND done.ledger = given.ledger)
         ON CONFLICT DO NOTHING";
-    let rows = Vec::from_iter(erased.iter().map(row));
     session.execute_given("erasures", &rows, sql).await
 }
 
@@ -90,7 +104,11 @@ impl Books {
         for it in &unfinished {
             it.save(&mut session).await?;
         }
-        session.commit().await.map(|()| true)
+        session.commit().await?;
+        if unfinished.iter().any(|it| it.done_entry >= it.last_entry) {
+            self.database.scrub().await?;
+        }
+        Ok(true)
     }
 
     /// The page that the least advanced of them needs.
@@ -99,14 +117,18 @@ impl Books {
         // It begins with the entry before, whose hash the next one covers.
         let page = page_after(session, after.saturating_sub(1)).await?;
         let end = page.last().map(|it| it.sequence).filter(|it| *it > after);
-        let subject = |it: &Unfinished| Subject::new(self.firm(), &it.customer, &it.phones);
+        let subject =
+            |it: &Unfinished| Subject::new(self.firm(), &it.customer, &it.phones, &it.names);
         let mut subjects = Vec::from_iter(all.iter().map(subject));
         let (chain, mut before) = (&self.audit_log.chain, Hash::default());
+        let reviews = Vec::from_iter(page.iter().filter_map(review_of));
+        let reviews = tables::find::<Review>(session, &reviews).await?;
         for entry in page {
+            let review = review_of(&entry).and_then(|id| reviews.iter().find(|it| it.id == id));
             let mut redacted = entry.clone();
             for (it, subject) in all.iter().zip(&mut subjects) {
                 if (it.done_entry + 1..=it.last_entry).contains(&entry.sequence) {
-                    subject.redact(&mut redacted);
+                    subject.redact(&mut redacted, review.map(|it| it.customer.as_str()));
                 }
             }
             if (&redacted.action, &redacted.detail) != (&entry.action, &entry.detail) {
@@ -122,7 +144,7 @@ impl Books {
             before = entry.hash;
         }
         for (it, subject) in all.iter_mut().zip(subjects) {
-            it.phones = subject.phones();
+            (it.phones, it.names) = subject.phones_and_names();
             it.done_entry = it.done_entry.max(end.unwrap_or(it.last_entry));
         }
         Ok(())
@@ -133,8 +155,12 @@ impl Unfinished {
     async fn save(&self, session: &mut Session) -> Result<()> {
         let mut params = vec![self.customer.as_str().into(), self.ledger.into()];
         if self.done_entry < self.last_entry {
-            params.extend([self.phones.as_str().into(), self.done_entry.into()]);
-            let sql = "UPDATE erasures SET phones = $3, done_entry = $4 WHERE customer = $1 AND ledger = $2";
+            params.extend([
+                self.phones.as_str().into(),
+                self.done_entry.into(),
+                self.names.as_str().into(),
+            ]);
+            let sql = "UPDATE erasures SET phones = $3, done_entry = $4, names = $5 WHERE customer = $1 AND ledger = $2";
             return session.execute(sql, params).await;
         }
         old_webhooks::redact(session, &self.customer, &self.phones).await?;

@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 
 use serde_json::Value;
+use trellis_books::Text;
 
 use crate::model::{AuditEntry, check_id, is_phone};
+use crate::names::words;
 use crate::typed::{has_phone, readings};
 
 pub const ERASED: &str = "(erased)";
@@ -22,28 +24,47 @@ const PERSONAL: [&str; 6] = [
 
 /// The fields in which staff write what they like, about anybody.
 const TYPED: [&str; 3] = ["form", "reason", "note"];
+/// How many of a number's last digits are there however it is written, with or without a country code.
+const LOCAL_DIGITS: usize = 7;
 
 pub struct Subject {
     firm: String,
     id: String,
     /// A number is given to a customer before any request names it by that, so going through the log in order finds them all.
     phones: BTreeSet<String>,
+    /// Each as its words, with spaces between.
+    names: BTreeSet<String>,
+    /// Whether the entry in hand decides a review of this customer's.
+    is_reviewed: bool,
+}
+
+/// The id of the review that an entry acts on.
+pub fn review_of(entry: &AuditEntry) -> Option<Text> {
+    let (_, rest) = entry.action.split_once("/reviews/")?;
+    Text::new(rest.split(['/', '?']).next()?).ok()
 }
 
 impl Subject {
-    pub fn new(firm: &str, id: &str, phones: &str) -> Subject {
+    pub fn new(firm: &str, id: &str, phones: &str, names: &str) -> Subject {
         Subject {
             firm: firm.into(),
             id: id.into(),
             phones: phones.split_whitespace().map(String::from).collect(),
+            names: names.lines().map(|it| words(it).join(" ")).collect(),
+            is_reviewed: false,
         }
     }
 
-    pub fn phones(self) -> String {
-        Vec::from_iter(self.phones).join(" ")
+    pub fn phones_and_names(self) -> (String, String) {
+        (
+            Vec::from_iter(self.phones).join(" "),
+            Vec::from_iter(self.names).join("\n"),
+        )
     }
 
-    pub fn redact(&mut self, entry: &mut AuditEntry) {
+    /// `reviewed` is the customer whose review the entry acts on.
+    pub fn redact(&mut self, entry: &mut AuditEntry, reviewed: Option<&str>) {
+        self.is_reviewed = reviewed == Some(&self.id);
         let mut path = Vec::from_iter(entry.action.split('/').map(String::from));
         let decoded = |it: &str| {
             percent_encoding::percent_decode_str(it)
@@ -60,8 +81,11 @@ impl Subject {
         }
         // A client may escape any character.
         let signs = [&*self.id, "\\u"];
-        let is_mentioned =
-            signs.iter().any(|it| entry.detail.contains(it)) || self.has_number(&entry.detail);
+        let is_mentioned = signs
+            .iter()
+            .chain(&TYPED)
+            .any(|it| entry.detail.contains(it))
+            || self.has_number(&entry.detail);
         if (is_about || is_mentioned)
             && let Some(detail) = self.redact_text(&entry.detail, is_about)
         {
@@ -79,10 +103,32 @@ impl Subject {
         self.phones.iter().any(|it| has_phone(text, it))
     }
 
-    fn redact_typed(&self, value: &mut Value) {
+    /// Whether text that staff typed has all words of one of the names, or the end of one of the numbers.
+    fn is_described(&self, text: &str) -> bool {
+        let typed = words(text);
+        let has_name = |name: &String| {
+            name.split(' ')
+                .all(|word| typed.iter().any(|it| it == word))
+        };
+        let has_end =
+            |phone: &String| has_phone(text, &phone[phone.len().saturating_sub(LOCAL_DIGITS)..]);
+        self.names.iter().any(has_name) || self.phones.iter().any(has_end)
+    }
+
+    /// A form also has amounts and references, which stay unless they have a whole number.
+    fn redact_typed(&self, field: &str, value: &mut Value, is_about: bool) {
+        let is_prose = TYPED.contains(&field);
         match value {
-            Value::String(text) if self.has_number(text) => *text = ERASED.into(),
-            Value::Object(fields) => fields.values_mut().for_each(|it| self.redact_typed(it)),
+            Value::String(text) if text.is_empty() => {}
+            Value::String(text)
+                if self.has_number(text)
+                    || is_prose && (is_about || self.is_reviewed || self.is_described(text)) =>
+            {
+                *text = ERASED.into()
+            }
+            Value::Object(fields) => fields
+                .iter_mut()
+                .for_each(|(field, it)| self.redact_typed(field, it, is_about)),
             _ => {}
         }
     }
@@ -136,6 +182,8 @@ impl Subject {
             if is_about && PERSONAL.contains(&&**field) {
                 let phone = value.as_str().filter(|it| field == "phone" && is_phone(it));
                 self.phones.extend(phone.map(String::from));
+                let name = value.as_str().filter(|it| field == "name" && *it != ERASED);
+                self.names.extend(name.map(|it| words(it).join(" ")));
                 *value = ERASED.into();
             } else if let ("body", Value::String(body)) = (&**field, &mut *value) {
                 *body = self.redact_text(body, is_about).unwrap_or(body.clone());
@@ -143,7 +191,7 @@ impl Subject {
                 self.redact_value(value, false);
             }
             if TYPED.contains(&&**field) {
-                self.redact_typed(value);
+                self.redact_typed(field, value, is_about);
             }
         }
     }

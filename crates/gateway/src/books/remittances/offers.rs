@@ -68,14 +68,13 @@ impl Offers {
     /// Commits the details until `expires_ms`, or for good if the remittance is paid. Returns their hash, for a record.
     pub async fn keep(
         &self,
-        books: &Books,
+        as_of: u64,
         offered: Offered<'_>,
         customer: &Text,
         salt: Hash,
         expires_ms: u64,
     ) -> Reply<Hash> {
-        let ledger = books.postings().borrow().last.sequence;
-        let row = DetailsRow::new(customer, salt, offered.encode(), ledger);
+        let row = DetailsRow::new(customer, salt, offered.encode(), as_of);
         let hash = row.id;
         self.0.ask((row, offered.reference, expires_ms)).await?;
         Ok(hash)

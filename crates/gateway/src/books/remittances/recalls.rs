@@ -34,11 +34,12 @@ const AWAITED_MS: u64 = 15_000;
 const LATE_MS: u64 = AWAITED_MS - 2_000;
 const NEVER: u64 = i64::MAX as u64;
 
-/// SQL for whether the database has all details of the row `lost`. They can come while its ledger is being saved, or later.
+/// SQL for whether the database has all details of the row `lost`, or has erased them. They can come while its ledger is being saved, or later.
 fn is_whole(lost: &str) -> String {
     format!(
-        "(SELECT 1 FROM personal_details AS kept
-            WHERE kept.id = {lost}.details AND ({lost}.is_credit = 1 OR kept.beneficiary IS NOT NULL)) IS NOT NULL"
+        "COALESCE((SELECT 1 FROM personal_details AS kept
+            WHERE kept.id = {lost}.details AND ({lost}.is_credit = 1 OR kept.beneficiary IS NOT NULL)),
+            (SELECT 1 FROM erased_details AS erased WHERE erased.id = {lost}.details)) IS NOT NULL"
     )
 }
 

@@ -36,8 +36,7 @@ impl Books {
         let Some(hash) = profile.details else {
             return Ok(0);
         };
-        let tenure =
-            (self.details(hash).await?).and_then(|it| serde_json::from_str::<Tenure>(&it).ok());
+        let tenure = self.details(hash).await?.parse::<Tenure>().shown();
         Ok(tenure.ok_or_else(ApiError::phone_in_doubt)?.since_ms)
     }
 }

@@ -126,7 +126,12 @@ impl State {
             self.lag.rows -= next.rows();
             self.lag.answers -= next.changes.answers.changed_rows();
             if next.step > step {
-                rows += next.rows();
+                // An erasure covers all that the saved books name, so they must have nothing later.
+                rows += if next.posted.erased.is_empty() {
+                    next.rows()
+                } else {
+                    most_rows
+                };
                 taken.push(next);
             }
         }

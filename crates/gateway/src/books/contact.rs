@@ -1,0 +1,93 @@
+//! A customer's phone number and name.
+//!
+//! After a restore has lost them, a request may give only one. The other must then stay lost, unless the customer never had
+//! it. Only the hash in the ledger is left to say that, so a contact's salt is drawn until its hash does.
+
+use serde::{Deserialize, Serialize};
+use trellis_books::records::details_hash;
+use trellis_ledger::Hash;
+
+use super::kept::Kept;
+use crate::model::CustomerDetails;
+
+/// Earlier releases drew one salt, so one in this many of their hashes claims either lack by chance. A contact with a lack
+/// takes this many draws.
+const SHAPES: u16 = 1_024;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Contact {
+    pub phone: Option<String>,
+    pub name: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub phone_lost: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub name_lost: bool,
+}
+
+#[derive(PartialEq)]
+enum Shape {
+    NoPhone,
+    NoName,
+    MayHaveBoth,
+}
+
+impl Shape {
+    fn of(Hash([.., high, low]): Hash) -> Shape {
+        match u16::from_be_bytes([high, low]) % SHAPES {
+            0 => Shape::NoPhone,
+            1 => Shape::NoName,
+            _ => Shape::MayHaveBoth,
+        }
+    }
+}
+
+impl Contact {
+    /// SQL for whether the row of a contact knows its phone number, and whether it knows both.
+    pub(super) const KNOWS_PHONE: &str = r#"details NOT LIKE '%"phone_lost":true%'"#;
+    pub(super) const KNOWS_BOTH: &str = r#"details NOT LIKE '%lost":true%'"#;
+
+    /// `None` stands for a profile with no details.
+    pub fn read(details: Option<Kept>) -> Contact {
+        let lost = || Contact {
+            phone_lost: true,
+            name_lost: true,
+            ..Contact::default()
+        };
+        details.map_or_else(Contact::default, |it| {
+            it.parse().shown().unwrap_or_else(lost)
+        })
+    }
+
+    pub fn has_lost_any(&self) -> bool {
+        self.phone_lost || self.name_lost
+    }
+
+    pub fn has_lost_both(&self) -> bool {
+        self.phone_lost && self.name_lost
+    }
+
+    /// With what a request gives. `hash` is this one's.
+    pub fn with(&self, given: &CustomerDetails, hash: Option<Hash>) -> Contact {
+        if given.phone.is_none() && given.name.is_none() {
+            return self.clone();
+        }
+        let shape = hash.map(Shape::of);
+        Contact {
+            phone: given.phone.as_ref().unwrap_or(&self.phone).clone(),
+            name: given.name.as_ref().unwrap_or(&self.name).clone(),
+            phone_lost: self.phone_lost && given.phone.is_none() && shape != Some(Shape::NoPhone),
+            name_lost: self.name_lost && given.name.is_none() && shape != Some(Shape::NoName),
+        }
+    }
+
+    /// For its `text`.
+    pub(super) fn draw_salt(&self, text: &str) -> Hash {
+        let shape = match self {
+            _ if self.phone.is_none() && !self.phone_lost => Shape::NoPhone,
+            _ if self.name.is_none() && !self.name_lost => Shape::NoName,
+            _ => Shape::MayHaveBoth,
+        };
+        let mut salts = std::iter::repeat_with(|| Hash(rand::random()));
+        (salts.find(|salt| Shape::of(details_hash(salt, text)) == shape)).expect("they never end")
+    }
+}

@@ -1,0 +1,31 @@
+//! Erasing a customer who has payouts. Their rows are its personal details, and each row that is sent would describe it anew.
+
+use trellis_books::Credential;
+use trellis_books::records::PayoutAction;
+
+use super::Payouts;
+use crate::error::Reply;
+use crate::model::PayoutStatus::{AwaitingApproval, Paused, Pausing, Running};
+use crate::model::check_id;
+
+impl Payouts {
+    /// Cancels the customer's payouts that have not ended, and erases it.
+    pub async fn erase_payer(&self, token: &Credential, customer: &str) -> Reply<()> {
+        check_id(customer)?;
+        self.cancel_all(token, customer).await?;
+        let erased = self.orders.erase(token, customer).await;
+        // One may have been ordered in between.
+        self.cancel_all(token, customer).await.and(erased)
+    }
+
+    async fn cancel_all(&self, token: &Credential, customer: &str) -> Reply<()> {
+        for status in [AwaitingApproval, Running, Pausing, Paused] {
+            let first = || self.books.payouts(Some(customer), Some(status), None, 1);
+            while let Some(payout) = first().await?.payouts.pop() {
+                self.steer(&payout.id, token, PayoutAction::Cancel, None)
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+}
