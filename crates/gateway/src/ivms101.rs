@@ -10,6 +10,9 @@ use crate::clock::{now_ms, timestamp};
 use crate::error::{ApiError, ErrorCode};
 use crate::names::names_agree;
 
+/// Stands for a payee's name in the record of a remittance, if the sender's firm may not learn it.
+pub const WITHHELD: &str = "(withheld)";
+
 /// The standard sets no bound on its lists, and a partner's announcements are stored before anything is paid.
 const MAX_PERSON_BYTES: usize = 2_048;
 /// Room on top for the `accountNumber` that the sender's gateway adds.

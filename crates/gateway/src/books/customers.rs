@@ -7,10 +7,10 @@ use trellis_books::{Text, rows};
 use trellis_client::api::Address;
 use trellis_ledger::Hash;
 
-use super::Books;
 use super::contact::Contact;
 use super::details::{self, DetailsRow};
 use super::kept::{Kept, Texts};
+use super::{Books, tables};
 use crate::clock::now_ms;
 use crate::database::{Result, Session};
 use crate::error::{ApiError, ErrorCode, Reply};
@@ -38,6 +38,15 @@ pub fn show_customer(profile: &Profile, contact: Contact, as_of: u64) -> Custome
         name_lost: contact.name_lost,
         as_of,
     }
+}
+
+/// As the database has it, which memory may be ahead of.
+pub(super) async fn saved_contact(session: &mut Session, customer: &str) -> Result<Contact> {
+    let saved =
+        tables::find::<rows::Customer>(session, &Vec::from_iter(Text::new(customer))).await?;
+    let hash = saved.first().and_then(|it| it.profile.details);
+    let texts = details::find(session, Vec::from_iter(hash)).await?;
+    Ok(Contact::read(hash.map(|it| texts.get(it))))
 }
 
 impl Books {

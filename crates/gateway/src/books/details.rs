@@ -56,7 +56,7 @@ pub struct DetailsRow {
     pub phone: Option<String>,
     /// Who the payee's firm said that a remittance's payee is. It came after the record, whose hash does not cover it.
     #[serde(skip)]
-    beneficiary: Option<String>,
+    pub(super) beneficiary: Option<String>,
 }
 
 impl DetailsRow {

@@ -21,9 +21,6 @@ use crate::partners::Match;
 use crate::phone_prefix::PhonePrefix;
 use crate::typed::masked;
 
-/// Stands for a payee's name in the record of a remittance, if the sender's firm may not learn it.
-pub const WITHHELD: &str = "(withheld)";
-
 pub struct Naming {
     books: Arc<Books>,
     pub prefixes: Vec<PhonePrefix>,

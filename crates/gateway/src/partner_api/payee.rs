@@ -8,14 +8,14 @@ use serde_json::{Value, json};
 use trellis_books::records::{Credit, Source};
 use trellis_books::{Id, Premise};
 
-use super::naming::{Naming, WITHHELD};
+use super::naming::Naming;
 use super::present::Present;
 use super::refunds::Refunds;
 use crate::books::{Asker, Books, Disclosure, Inquiries, Inquiry, show_customer};
 use crate::clock::now_ms;
 use crate::config::Remittances;
 use crate::error::{ApiError, ErrorCode, Reply};
-use crate::ivms101::Person;
+use crate::ivms101::{Person, WITHHELD};
 use crate::model::{
     Customer, IntentKind, Particulars, Payee, RemittanceProposal, ScannedRequest, Verdict,
     id_or_phone, is_phone, to_text,

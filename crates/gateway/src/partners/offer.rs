@@ -188,6 +188,7 @@ impl Announcement {
     pub fn particulars(&self, payee: Option<Person>) -> Particulars {
         let beneficiary = self.beneficiary.clone().or(payee);
         Particulars {
+            is_partly_erased: false,
             to: Some(self.payee.clone()),
             details: self.details.clone(),
             ivms101: Some(Ivms101::new(self.originator.clone(), beneficiary)),

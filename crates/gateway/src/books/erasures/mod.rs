@@ -14,13 +14,13 @@ use serde_json::json;
 use tokio::time::sleep;
 use trellis_books::Text;
 use trellis_books::records::Review;
-use trellis_books::rows::Customer;
 use trellis_ledger::Hash;
 
 pub use self::deleting::{erase, note_earlier_erasures};
 use self::redaction::{Subject, review_of};
 use super::audit_chain::page_after;
-use super::{Books, Contact, details, tables};
+use super::customers::saved_contact;
+use super::{Books, tables};
 use crate::database::{Cell, Result, Session};
 
 const POLL: Duration = Duration::from_secs(1);
@@ -46,10 +46,7 @@ struct Unfinished {
 pub async fn begin(session: &mut Session, erased: &[(Text, u64)]) -> Result<()> {
     let mut rows = Vec::new();
     for (customer, ledger) in erased {
-        let saved = tables::find::<Customer>(session, std::slice::from_ref(customer)).await?;
-        let hash = saved.first().and_then(|it| it.profile.details);
-        let texts = details::find(session, Vec::from_iter(hash)).await?;
-        let name = Contact::read(hash.map(|it| texts.get(it))).name;
+        let name = saved_contact(session, customer.as_str()).await?.name;
         rows.push(
             json!({ "customer": customer, "ledger": ledger, "names": name.unwrap_or_default() }),
         );

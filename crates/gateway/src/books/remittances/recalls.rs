@@ -12,11 +12,12 @@ use trellis_ledger::Hash;
 
 use super::offers::{Offered, describe};
 use super::refunds::read_id;
+use crate::books::customers::saved_contact;
 use crate::books::details::{self, DetailsRow};
 use crate::books::{Books, tables};
 use crate::clock::now_ms;
 use crate::database::{Cell, Key, Result, Session};
-use crate::ivms101::Person;
+use crate::ivms101::{Person, WITHHELD};
 use crate::model::Particulars;
 
 const RECALL: Key = Key {
@@ -62,7 +63,7 @@ enum Named {
     Received(#[serde(with = "hex")] [u8; 16]),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Recalled {
     salt: Hash,
     particulars: Particulars,
@@ -111,8 +112,16 @@ impl Recalled {
 
 impl Lost {
     /// The row that was lost, if `recalled` gives it, and what the payee's firm added to it.
-    fn restore(&self, recalled: &Recalled) -> Option<(DetailsRow, String)> {
-        let (text, added) = recalled.text_of(self.details, read_id(&self.reference)?)?;
+    /// `payees` are the ways in which this firm may have described its customer, in an answer that the sender never got.
+    fn restore(&self, recalled: &Recalled, payees: Vec<Person>) -> Option<(DetailsRow, String)> {
+        let text_of = |it: &Recalled| it.text_of(self.details, read_id(&self.reference)?);
+        let with_payee = |payee: Person| {
+            let mut whole = recalled.clone();
+            (whole.particulars.ivms101.as_mut()?.beneficiary).get_or_insert(payee.into());
+            text_of(&whole)
+        };
+        let (text, added) =
+            text_of(recalled).or_else(|| payees.into_iter().find_map(with_payee))?;
         let customer = Text::new(&*self.customer).ok()?;
         let row = DetailsRow::new(&customer, recalled.salt, text, self.ledger);
         Some((row, json!(added).to_string()))
@@ -264,8 +273,12 @@ impl Books {
         let (mut rows, mut payees, mut put_off) = (Vec::new(), Vec::new(), Vec::new());
         let answers = HashMap::<_, _>::from_iter(answers.iter().map(|it| (it.0.details, &it.1)));
         for mut lost in session.take::<Lost>(RECALL, asked).await? {
-            let answer = answers.get(&lost.details);
-            if let Some((row, payee)) = answer.and_then(|it| lost.restore(it.as_ref()?)) {
+            let answer = answers.get(&lost.details).and_then(|it| it.as_ref());
+            let mut restored = answer.and_then(|it| lost.restore(it, Vec::new()));
+            if let (None, Some(recalled)) = (&restored, answer) {
+                restored = lost.restore(recalled, self.descriptions(&mut session, &lost).await?);
+            }
+            if let Some((row, payee)) = restored {
                 payees.push((row.id, payee));
                 rows.push(row);
                 if lack_only_names.contains(&lost.details) && now_ms() > lost.noted_ms + LATE_MS {
@@ -284,6 +297,15 @@ impl Books {
         describe(&mut session, &payees).await?;
         session.insert(RECALL.table, &put_off).await?;
         session.commit().await
+    }
+
+    async fn descriptions(&self, session: &mut Session, lost: &Lost) -> Result<Vec<Person>> {
+        let name = saved_contact(session, &lost.customer).await?.name;
+        let pseudonym = self.keys().pseudonym(&lost.firm, &lost.customer);
+        let names = [name.as_deref(), Some(WITHHELD)].into_iter();
+        Ok(names
+            .filter_map(|it| Person::of_customer(&pseudonym, it))
+            .collect())
     }
 
     /// The details of those that were sent to `firm`, or received from it, and whose hash it has given.
@@ -326,7 +348,14 @@ impl Books {
                 salt: row.salt,
                 particulars: serde_json::from_str(&row.details).ok()?,
             };
-            recalled.text_of(sought.details, *reference)?;
+            // The payee's hash covers an answer that never arrived here. Only that firm was told the id that it asks by.
+            let is_unanswered = matches!(sought.remittance, Named::Sent(_))
+                && row.beneficiary.is_none()
+                && (recalled.particulars.ivms101.as_ref())
+                    .is_some_and(|it| it.beneficiary.is_none());
+            if !is_unanswered {
+                recalled.text_of(sought.details, *reference)?;
+            }
             Some(recalled)
         };
         Ok(sought.iter().map(recall).collect())
