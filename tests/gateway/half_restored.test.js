@@ -6,7 +6,7 @@ import { copyFile, readFile } from "node:fs/promises";
 import { after, before, describe, test } from "node:test";
 
 import { Firm } from "./firms.js";
-import { Site, eventually, run, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { Site, eventually, run, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 import { whileStopped } from "./setbacks.js";
 
 const usd = (from, to, amount) => ({ from, to, amount, asset: "USD" });
@@ -106,12 +106,14 @@ describe("half a database", { concurrency: 4 }, () => {
     });
   }
 
-  test("one table from an older backup stops the books, though it has as many rows", async (t) => {
-    const { database, goOn, waits, load } = await open(t, startPostgres);
+  test("one table from an older backup stops the books, though it has as many rows, until they are rebuilt", async (t) => {
+    const { firm, database, goOn, waits, load } = await open(t, startPostgres);
     const older = await dump(database, "--data-only", "--table", "posted_reviews");
-    await goOn();
+    const holdToIt = await goOn();
     await load(`TRUNCATE posted_reviews; ${older}`);
     await waits(/posted_reviews is from another time/);
+    await whileStopped(firm, () => trellis("gateway", "rebuild", firm.config));
+    await holdToIt();
   });
 
   for (const [whose, makeOld] of [["this release", "SELECT 1"], ["a release without tallies", DROP_TALLIES]]) {

@@ -117,7 +117,7 @@ for (const [kind, startDatabase] of Object.entries({ SQLite: sqliteFile, Postgre
         const send = (place) => eventually("it is taken", () => north.send("POST", ...orders[place], { key: `key-${place}` }).then(({ body }) => (!body.retry || body.code === "held") && body));
         await allIsScreened(north);
         const [, payout, payment] = [await send(0), await send(1), await send(2)];
-        orders.push([`/v1/payments/${payment.id}/refund`, { reason: "Secret" }]);
+        orders.push([`/v1/incoming/${payment.id}/refund`, { reason: "Secret" }]);
         await eventually("it is refunded", async () => (await send(3)).status === "confirmed");
         await eventually("the payout has ended", async () => (await north.call("GET", `/v1/payouts/${payout.id}`)).status === "completed");
         await erase("ann");
@@ -183,8 +183,8 @@ test("no byte of an erased name or number stays in SQLite's files (bug 709)", as
   const { north, erase } = await open(t);
   // Enough for rows to have moved between pages, and in no order.
   const customers = Array.from({ length: 1_500 }, (_, number) => [`c${number}`, `+2547${10_000_000 + ((number * 7_919) % 10_007)}`, `Quirk ${number} Quill`]);
-  await north.importCustomers(customers.map(String));
-  const erased = customers.filter((_, number) => number % 15 === 0);
+  for (const part of [customers.slice(0, 100), customers.slice(100)]) await north.importCustomers(part.map(String));
+  const erased = customers.slice(100).filter((_, number) => number % 15 === 0);
   await Promise.all(erased.map(([id]) => erase(id)));
   const files = Buffer.concat(await Promise.all(["", "-wal"].map((ending) => readFile(north.database.location + ending))));
   assert.deepEqual(erased.flatMap(([, ...details]) => details).filter((it) => files.includes(it)), []);

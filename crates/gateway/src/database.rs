@@ -75,6 +75,7 @@ pub struct Database {
     place: Place,
     guard: Arc<Guard>,
     is_guarded: bool,
+    is_salvage: bool,
 }
 
 impl Database {
@@ -115,6 +116,7 @@ impl Database {
             keeps_promises: true,
             place: Place::File(SqliteFile::at(location).map_err(unusable)?),
             guard: Arc::default(),
+            is_salvage: false,
             is_guarded: false,
         })
     }
@@ -133,6 +135,7 @@ impl Database {
             keeps_promises: true,
             place: Place::Server,
             guard: Arc::default(),
+            is_salvage: false,
             is_guarded: false,
         })
     }
@@ -165,9 +168,21 @@ impl Database {
     /// The same database, which begins no transaction unless it is admitted. The books have no other.
     pub fn guarded(&self) -> Database {
         Database {
-            is_guarded: true,
+            is_guarded: !self.is_salvage,
             ..self.clone()
         }
+    }
+
+    /// For a rebuild of books that are not whole. They open as they are, only to be emptied.
+    pub(crate) fn for_salvage(self) -> Database {
+        Database {
+            is_salvage: true,
+            ..self
+        }
+    }
+
+    pub(crate) fn is_salvage(&self) -> bool {
+        self.is_salvage
     }
 
     /// For checking it.

@@ -319,9 +319,15 @@ fn read_roots(config: &Config) -> Result<Option<Vec<u8>>, SetupError> {
 
 /// The books as they are, which nothing moves on.
 pub(crate) async fn open(config: &Config) -> Result<(Arc<Books>, Vec<Client>), SetupError> {
+    open_in(config, Database::new(&config.database)?).await
+}
+
+pub(crate) async fn open_in(
+    config: &Config,
+    database: Database,
+) -> Result<(Arc<Books>, Vec<Client>), SetupError> {
     let seeds = Seeds::read(&config.seed_file).await?;
     let nodes = connect(config)?;
-    let database = Database::new(&config.database)?;
     upgrade::refuse_old_books(&database).await?;
     moving::refuse_moved_books(&database).await?;
     let owner = Owner {

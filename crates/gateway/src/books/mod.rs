@@ -37,6 +37,7 @@ mod payments;
 mod payouts;
 mod posting;
 mod progress;
+mod readmission;
 mod rebuilding;
 mod references;
 mod refusals;

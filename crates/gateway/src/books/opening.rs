@@ -74,14 +74,8 @@ impl Books {
         owner: Owner,
         opening: impl AsyncFnOnce(&Seeds) -> Result<Opening, SetupError>,
     ) -> Result<Books, SetupError> {
-        let mut session = admit(&database).await?;
-        let is_founded = is_founded(&mut session).await?;
-        database.commit_admission(session).await?;
-        if !is_founded {
-            let opening = opening(&owner.seeds).await?;
-            let mut session = admit(&database).await?;
-            found(&mut session, &owner.firm, &owner.seeds.first(), &opening).await?;
-            database.commit_admission(session).await?;
+        if !database.is_salvage() {
+            admit_or_found(&database, &owner, opening).await?;
         }
         let database = database.guarded();
         let mut session = database.read().await?;
@@ -130,6 +124,23 @@ impl Books {
             database,
         })
     }
+}
+
+async fn admit_or_found(
+    database: &Database,
+    owner: &Owner,
+    opening: impl AsyncFnOnce(&Seeds) -> Result<Opening, SetupError>,
+) -> Result<(), SetupError> {
+    let mut session = admit(database).await?;
+    let is_founded = is_founded(&mut session).await?;
+    database.commit_admission(session).await?;
+    if !is_founded {
+        let opening = opening(&owner.seeds).await?;
+        let mut session = admit(database).await?;
+        found(&mut session, &owner.firm, &owner.seeds.first(), &opening).await?;
+        database.commit_admission(session).await?;
+    }
+    Ok(())
 }
 
 async fn is_founded(session: &mut Session) -> database::Result<bool> {

@@ -3,6 +3,7 @@
 use trellis_books::DAY_MS;
 use trellis_books::rows::{BaseSeen, Head};
 
+use super::admission::salvage;
 use super::opening::found;
 use super::saving::lock_head;
 use super::tables::{self, Stored, decode};
@@ -18,7 +19,10 @@ impl Books {
 
     /// Forgets all that follows from ledgers. Personal details, the audit log and history from before the base stay.
     pub(crate) async fn start_over(&self, opening: &Opening, has_forked: bool) -> Result<()> {
-        let mut session = self.database.transaction().await?.unhurried();
+        let mut session = self.database.transaction().await?.without_haste().await?;
+        if self.database.is_salvage() {
+            salvage(&self.database, &mut session).await?;
+        }
         let head = lock_head(&mut session).await?;
         let mut base_ledger = i64::MAX.unsigned_abs();
         for seen in bodies::<BaseSeen>(&mut session, "SELECT body FROM posted_bases").await? {

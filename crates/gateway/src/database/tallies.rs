@@ -21,7 +21,8 @@ const TABLES: &[(i64, &str)] = &[
      offers recalls inquiries told rations webhook_cursor webhooks payout_leases",
     ),
     (1080, "owed_blocks"),
-    (1085, "erased_details"),
+    (1090, "webhook_senders"),
+    (1095, "erased_details"),
 ];
 /// SQLite has these in files of their own.
 const BESIDE_SQLITE: [&str; 2] = ["promise", "owed_blocks"];

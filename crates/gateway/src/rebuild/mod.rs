@@ -6,12 +6,18 @@ mod stops;
 use self::plan::Plan;
 use crate::books::Lost;
 use crate::config::Config;
-use crate::service::open;
+use crate::database::{Database, DatabaseError};
+use crate::service::{open, open_in};
 use crate::{Operator, SetupError};
 
 /// Posts all ledgers since the account's opening again, and then calls `tell`. If it is cut short, it must be run again.
 pub async fn rebuild(config: &Config, tell: impl FnOnce(&Lost)) -> Result<Operator, SetupError> {
-    let (books, nodes) = open(config).await?;
+    let (books, nodes) = match open(config).await {
+        Err(SetupError::Database(DatabaseError::NotWhole(_) | DatabaseError::DamagedFile(_))) => {
+            open_in(config, Database::new(&config.database)?.for_salvage()).await?
+        }
+        opened => opened?,
+    };
     let plan = Plan::check(config, &books, &nodes).await?;
     books.start_over(&plan.opening, plan.has_forked).await?;
     let operator = Operator::start(config).await?;

@@ -101,8 +101,15 @@ impl Books {
         for it in &unfinished {
             it.save(&mut session).await?;
         }
+        let has_finished_any = unfinished.iter().any(|it| it.done_entry >= it.last_entry);
+        // SQLite overwrites what it deletes, but not the copies that it leaves when it moves keys between pages.
+        if has_finished_any && !self.database.is_postgres() {
+            session
+                .script("REINDEX personal_details_by_phone; REINDEX inquiries")
+                .await?;
+        }
         session.commit().await?;
-        if unfinished.iter().any(|it| it.done_entry >= it.last_entry) {
+        if has_finished_any {
             self.database.scrub().await?;
         }
         Ok(true)
