@@ -59,6 +59,9 @@ pub async fn find_holder(api: &Api, name: &str) -> Result<Customer, ApiError> {
         return find(api, name).await;
     }
     Ok(Customer {
+        phone_lost: false,
+        name_lost: false,
+        as_of: 0,
         id: name.into(),
         address: Address(api.books.address()),
         phone: None,
