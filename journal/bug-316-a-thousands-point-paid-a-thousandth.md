@@ -16,4 +16,4 @@ Amounts in JSON stay as they are. Programs write those, and one that prints a co
 
 **The cost.** A program that writes files with three decimals for an asset of two must write two or four.
 
-**The test.** `tests/gateway/payout_files.test.js`, whose nine tests of doubtful files failed before.
+**The test.** `tests/gateway/payout_files.test.js`, whose tests of doubtful files failed before.

@@ -12,4 +12,4 @@ The other is a line with more cells than the first, unless all rows have as many
 
 **The cost.** `ana,12,50` is refused even if 50 is the row's reference. Its writer must write `12.00`, or quote the reference.
 
-**The test.** `tests/gateway/payout_files.test.js`, whose nine tests of doubtful files failed before.
+**The test.** `tests/gateway/payout_files.test.js`, whose tests of doubtful files failed before.

@@ -10,4 +10,4 @@
 
 **The cost.** None that is known. An address of several lines in a list for `reconcile` is still read.
 
-**The test.** `tests/gateway/payout_files.test.js`, whose nine tests of doubtful files failed before. `files.test.js` has the case for an import.
+**The test.** `tests/gateway/payout_files.test.js`, whose tests of doubtful files failed before. `files.test.js` has the case for an import.

@@ -56,7 +56,7 @@ const redemption = () => ({ kind: "redemption", issuer: "east", customer: "float
 
 async function ordersLike({ bank_reference }) {
   const { orders } = await north.call("GET", "/v1/treasury/orders");
-  return orders.filter((it) => it.bank_reference.toUpperCase() === bank_reference).length;
+  return orders.filter((it) => it.bank_reference.toUpperCase().replace(" ", "-") === bank_reference).length;
 }
 
 const setBlock = (id, blocked) => north.call("PUT", `/v1/customers/${id}/controls`, { blocked });
@@ -89,7 +89,7 @@ for (const cache of ["off", "on"]) {
     test("a redemption that is sent again after Back is placed only once it has been confirmed as a second one", async (t) => {
       const [page, order] = [await open(t, "treasury", { cache }), redemption()];
       await submit(page, "Place the order", order);
-      for (const typed of [order, { ...order, amount: "2000", bank_reference: order.bank_reference.toLowerCase() }]) {
+      for (const typed of [order, { ...order, amount: "2000", bank_reference: order.bank_reference.toLowerCase().replace("-", " ") }]) {
         await back(page);
         assert.match(await submit(page, "Place the order", typed), /already been placed.* A redemption of 1,000.00 USD/);
         assert.equal(await ordersLike(order), 1);

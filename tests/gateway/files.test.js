@@ -64,6 +64,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
         ["id,phone\r\nx1,+12025550110\r\n\r\nx2,1.20256E+10\r\n", /line 4: "1.20256E\+10" is no phone number/],
         ["id,phone\nx1,+12025550110\nx2,+1 202 555 0110\n", /line 3: \+12025550110 is on line 2 too/],
         ["id,phone\nx1,+39 06 6988 0000\nx2,+254 0711 000001\n", /line 3: .* a zero after its country code.* write \+254711000001/],
+        ["id,phone\nx1,+2540711000001\n", /line 2: .* write \+254711000001/],
         ["id,phone\nx1,+44 (020) 7946 0000\n", /line 2: .* write \+442079460000/],
         ['id,name\nx1,Ana\nx2,"\nx3,"\n', /line 3: .* ditto mark/],
         ["id\nx1\nx1\n", /line 3: x1 is on line 2 too/],

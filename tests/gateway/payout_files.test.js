@@ -26,6 +26,7 @@ for (const [what, csv, cause] of [
   ["a comma in an amount before an empty cell", "to,amount,note\nana,1,200.00,\nben,12,50,\n", /^line 2: 1,200.00 may be one amount.* Also bad: line 3$/],
   ["a comma in an amount that ends its line", "to,amount,note\nben,950,January\nana,1,200.00\n", /^line 3: 1,200.00 may be one amount/],
   ["a comma in an amount with its currency", "to,amount,note\nana,1, 200 USD,\n", /^line 2: 1,200 USD may be one amount/],
+  ["a comma in an amount whose currency ends its line", "to,amount,note\nana,1,200.00 USD\nben,1,200.-\ncy,12,50 $\n", /^line 2: .* Also bad: line 3, 4$/],
   ["a comma in a note before an empty cell", "to,amount,note,reference\nana,5.00,May,r1\nben,5.00,May, June,\n", /^line 3: it has 5 cells and line 2 has 4/],
   ["ditto marks in the last column", 'to,amount,note\nana,10,January\nben,20,"\ncy,30,"\n', /^line 3: .* ditto mark/],
   ["ditto marks in the first column", 'note;to;amount\r\nJanuary;ana;10\r\n";ben;20\r\n";cy;30\r\n', /^line 3: .* ditto mark/],

@@ -132,7 +132,7 @@ impl Listed {
             },
         };
         details.check()?;
-        if let Some(number) = phone_number(phone).and_then(|it| without_trunk_zero(&it)) {
+        if let Some(number) = without_trunk_zero(phone) {
             bail!(
                 "{phone} has a zero after its country code, which is dialled only within that country; write {number}"
             );

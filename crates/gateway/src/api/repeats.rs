@@ -17,6 +17,7 @@ use super::layout::{money, payment_link, time, words};
 use super::state::Api;
 use crate::error::Reply;
 use crate::model::{NewTreasuryOrder, TreasuryKind, TreasuryStatus};
+use crate::names;
 
 /// Of the like orders, a page lists the last so many.
 const MOST_SHOWN: usize = 10;
@@ -58,15 +59,12 @@ pub struct Keyed {
 }
 
 impl Act {
-    /// Banks change the case and the spaces of a reference.
+    /// Banks change the case, the spaces and the punctuation of a reference.
     pub fn of_treasury(order: &NewTreasuryOrder) -> Act {
         Act::Treasury {
             kind: order.kind,
             issuer: order.issuer.clone(),
-            bank_reference: order
-                .bank_reference
-                .replace(char::is_whitespace, "")
-                .to_uppercase(),
+            bank_reference: names::words(&order.bank_reference).concat(),
         }
     }
 

@@ -1,0 +1,14 @@
+# Bug 548: a trunk zero made another phone number
+
+**Who found it.** An independent test of files and connectors.
+
+**How it showed.** An import had `+254 0711 000001`. The zero was kept, so the real number got `unknown_customer`, and another customer could take it.
+
+**The cause.** Only the exact text `(0)` was caught.
+
+**The fix.** An import refuses a zero after the country code, and gives the number without it. Nine countries whose numbers can begin with a zero are excepted.
+The first attempt refused every such zero, and so the made-up numbers of the fault campaign. Now the zero must be set apart from the code, or be followed by at least nine digits.
+
+**The cost.** A shorter number that is written with no spaces still passes. So does any number that a back end sends to the API.
+
+**The test.** `tests/gateway/files.test.js`, which failed before.
