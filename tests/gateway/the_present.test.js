@@ -56,3 +56,17 @@ test("the reply to a threshold has a payment that was posted while it was being 
   assert.equal(outcome(await payment), "confirmed");
   if (!(await threshold).low) await firm.receiver.expect("balance.low", ({ customer }) => customer === "cy");
 });
+
+test("a hold and the payment of a request keep their answers when the payer's number goes to the payee", async () => {
+  const phone = "+15550001";
+  await firm.addCustomer("dee", { phone }, { USD: "10" });
+  const { qr } = await firm.settle("/v1/payment-requests", { to: "bob", amount: "1", asset: "USD" });
+  const sendBoth = async () => [
+    outcome(await firm.settle("/v1/holds", { from: phone, to: "bob", amount: "1", asset: "USD" }, { key: "hold" })),
+    outcome(await firm.settle("/v1/payment-requests/pay", { from: phone, qr, amount: "1", asset: "USD" }, { key: "request" })),
+  ];
+  assert.deepEqual(await sendBoth(), ["open", "confirmed"]);
+  await firm.addCustomer("dee", { phone: null });
+  await firm.addCustomer("bob", { phone });
+  assert.deepEqual(await sendBoth(), ["open", "confirmed"]);
+});

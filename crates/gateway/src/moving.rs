@@ -2,7 +2,7 @@
 //! details, the audit log, or history from before an upgrade.
 
 use crate::SetupError;
-use crate::books::{admit, setup_transaction};
+use crate::books::{admit, copy_owed_blocks, setup_transaction};
 use crate::config::Config;
 use crate::database::{Cell, Database, DatabaseError, Result, Session, tallies};
 
@@ -32,6 +32,7 @@ pub async fn move_books(config: &Config, url: &str) -> std::result::Result<(), S
     // It excludes all writers meanwhile.
     let mut source = admit(&file).await?;
     copy(&mut source, &mut target).await?;
+    copy_owed_blocks(&file, &mut target).await?;
     target.commit().await?;
     // A gateway that is left running on the file can then neither read, post, nor add to the audit log.
     source

@@ -8,6 +8,7 @@ use trellis_ledger::accounts::{
 use trellis_ledger::{AssetId, Freeze, Hash, SecretKey};
 
 use super::flight::Flight;
+use super::open_orders::OpenOrders;
 use super::refusals::Refusals;
 use super::request::Decision;
 use super::reserved::{Ahead, Budget, Reserved, Subject};
@@ -38,6 +39,7 @@ pub struct Draft<'a> {
     pub uncredited: &'a Uncredited,
     refusals: &'a mut Refusals,
     ahead: &'a Ahead,
+    pub open_orders: OpenOrders,
     pub reserved: Reserved,
     /// A request has had to wait only because of what this append already has.
     pub lacked_room: bool,
@@ -90,6 +92,7 @@ impl<'a> Draft<'a> {
             uncredited,
             refusals,
             ahead,
+            open_orders: OpenOrders::default(),
             reserved: Reserved::default(),
             lacked_room: false,
             append: Append::default(),

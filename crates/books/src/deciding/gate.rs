@@ -1,8 +1,7 @@
 //! The gate that every deal passes: payments, remittances, refunds and the desk's trades. Only the posted books can refuse one.
 
-use trellis_ledger::AssetId;
-
 use super::draft::{Decided, Draft, decline_if, stop_if, wait_unless};
+use super::limits::{check_customers_limit, check_tokens_limit};
 use super::request::Decision;
 use super::reserved::{Budget, Subject};
 use super::{refunds, shares};
@@ -206,37 +205,4 @@ fn check_funds(
     }
     let free = own - balance.held - balance.unswept;
     draft.await_room(&Budget::Balance(customer.clone(), asset), free, amount)
-}
-
-fn check_customers_limit(draft: &mut Draft, (customer, money): Leg, day: u64) -> Decided {
-    draft.await_changes(&Subject::Customer(customer.clone()))?;
-    let tables = &mut draft.books.tables;
-    let own = (tables.customers.get(customer))
-        .and_then(|it| limit_in(&it.controls.daily_limits, money.asset));
-    let limit = own.or_else(|| limit_in(&tables.rules()?.customer_daily_limits, money.asset));
-    let spent = tables.balance(customer, money.asset).spent.on(day);
-    let budget = Budget::CustomerLimit(customer.clone(), money.asset, day);
-    check_limit(draft, &budget, limit.map(|it| it - spent), money.amount)
-}
-
-fn check_tokens_limit(draft: &mut Draft, Order { key, paid, .. }: &Order, day: u64) -> Decided {
-    let tables = &mut draft.books.tables;
-    let limit = tables
-        .grant(&key.token)
-        .and_then(|it| limit_in(&it.daily_limits, paid.asset));
-    let spending = tables.token_spending.get(&(key.token.clone(), paid.asset));
-    let spent = spending.map_or(0, |it| it.spent.on(day));
-    let budget = Budget::TokenLimit(key.token.clone(), paid.asset, day);
-    check_limit(draft, &budget, limit.map(|it| it - spent), paid.amount)
-}
-
-fn check_limit(draft: &mut Draft, budget: &Budget, left: Option<i128>, amount: u64) -> Decided {
-    let Some(left) = left else { return Ok(()) };
-    decline_if(left < amount.into(), Reason::OverLimit)?;
-    draft.expire_with_the_day();
-    draft.await_room(budget, left, amount)
-}
-
-fn limit_in(limits: &[Money], asset: AssetId) -> Option<i128> {
-    Some(limits.iter().find(|it| it.asset == asset)?.amount.into())
 }

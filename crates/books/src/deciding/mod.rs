@@ -14,6 +14,8 @@ mod foresight;
 mod gate;
 mod grounds;
 mod intents;
+mod limits;
+mod open_orders;
 mod payouts;
 mod presence;
 mod refunds;
@@ -36,6 +38,7 @@ pub use self::deals::AUTHORIZATION_MS;
 use self::draft::{Decided, Draft, Item};
 pub use self::flight::Flight;
 pub use self::grounds::{Asked, Authority, Credential, Grounds, Premise};
+use self::open_orders::OpenOrders;
 use self::presence::Presence;
 pub use self::presence::Stamp;
 use self::refusals::Refusals;
@@ -72,6 +75,7 @@ pub struct Writer {
     /// The last that were released, of which some may yet be accepted.
     released: VecDeque<ShortId>,
     ahead: Ahead,
+    open_orders: OpenOrders,
     presence: Presence,
     refusals: Refusals,
     pub blocks: OwedBlocks,
@@ -95,6 +99,7 @@ impl Writer {
             least_amounts: Vec::new(),
             freezable: Vec::new(),
             entropy: Hash::default(),
+            open_orders: OpenOrders::default(),
             presence: Presence::default(),
             refusals: Refusals::default(),
             blocks: OwedBlocks::default(),
@@ -133,17 +138,13 @@ impl Writer {
             &self.uncredited,
         );
         (draft.clock_ms, draft.freezable) = (self.clock_ms, &self.freezable);
+        draft.open_orders = self.open_orders.clone();
         let (decisions, fitted) =
             decide_all(&mut draft, requests, &self.blocks, self.presence.proven());
-        let behind = (requests.iter().zip(&decisions)).filter(|(_, it)| **it == Decision::Behind);
-        let unwitnessed = (behind.map(|(it, _)| it.grounds.came).max())
-            .filter(|came| *came > self.presence.witnessed());
-        let is_ping = unwitnessed.is_some()
-            && draft.is_empty()
-            && self.presence.may_ping()
-            && decide(&mut draft, &Request::Ping.into(), Stamp::default()) == Decision::Recorded;
+        let (unwitnessed, is_ping) = witness(&mut draft, &self.presence, requests, &decisions);
         let mut names = BTreeSet::from_iter(self.flights.iter().map(|it| ShortId::of(&it.id)));
         names.extend(unwitnessed.map(|came| presence::nonce(&self.entropy, came)));
+        self.open_orders = draft.open_orders.clone();
         let blocked = draft.blocked();
         let flight = draft.sign(keys, names)?;
         if let Some(flight) = &flight {
@@ -170,6 +171,23 @@ impl Writer {
     pub fn awaits_witness(&self, came: Stamp) -> bool {
         self.presence.proven() < came && came <= self.presence.witnessed()
     }
+}
+
+/// The last request that needs this append for its witness, and whether it took a ping to have an append at all.
+fn witness(
+    draft: &mut Draft,
+    presence: &Presence,
+    requests: &[Asked],
+    decisions: &[Decision],
+) -> (Option<Stamp>, bool) {
+    let behind = (requests.iter().zip(decisions)).filter(|(_, it)| **it == Decision::Behind);
+    let last = behind.map(|(it, _)| it.grounds.came).max();
+    let unwitnessed = last.filter(|came| *came > presence.witnessed());
+    let is_ping = unwitnessed.is_some()
+        && draft.is_empty()
+        && presence.may_ping()
+        && decide(draft, &Request::Ping.into(), Stamp::default()) == Decision::Recorded;
+    (unwitnessed, is_ping)
 }
 
 /// Blocks go first. Then comes an issuer's order, which needs an empty append, and then the rest in their order.

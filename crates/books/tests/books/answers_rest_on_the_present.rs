@@ -1,6 +1,6 @@
 //! The writer checks what a request went by, and gives no final answer from books that may lack a ledger.
 
-use trellis_books::records::{Policy, Profile, Reason, Rules, Setting};
+use trellis_books::records::{Cancellation, Policy, Profile, Reason, Rules, Setting};
 use trellis_books::*;
 use trellis_ledger::Hash;
 
@@ -214,5 +214,39 @@ fn a_writers_own_late_append_is_no_sign_of_a_rival() {
             !is_its_own
         );
         assert!(lone.writer.flights().is_empty());
+    }
+}
+
+#[test]
+fn an_open_transfer_refuses_nothing_as_over_the_limit_until_it_has_settled() {
+    for limit in [
+        Change::Controls(controls("ann", false, &[usd(10)])),
+        Change::Setting(policy_with(Rules::default(), vec![usd(10)])),
+    ] {
+        let mut it = Scene::new();
+        // Books that lack the open transfer's row would rightly make the larger payment wait too.
+        it.at(NORTH).rehearses = false;
+        it.change(NORTH, limit);
+        it.record(NORTH, payment("ended", "ann", "bob", usd(2)));
+        let transfer = it
+            .record(NORTH, it.net.remittance(NORTH, "open", "ann", EAST, usd(8)))
+            .unwrap();
+        let [small, large] = [("small", 8), ("large", 9)]
+            .map(|(key, amount)| payment(key, "ann", "bob", usd(amount)));
+        assert_eq!(it.would(NORTH, small.clone()), Decision::Wait);
+        assert_eq!(it.outcome(NORTH, large), Is::Refused(Reason::OverLimit));
+
+        let mut declined = it.clone();
+        let cancellation = Cancellation {
+            transfer: transfer.id(&it.net.hash).unwrap(),
+            reason: Some(Reason::Declined),
+            details: None,
+        };
+        declined.record(NORTH, Request::Cancel(cancellation));
+        it.record(EAST, acceptance(&transfer, NORTH, "bob"));
+        assert_eq!(
+            [declined, it].map(|mut it| it.outcome(NORTH, small.clone())),
+            [Is::Confirmed, Is::Refused(Reason::OverLimit)]
+        );
     }
 }

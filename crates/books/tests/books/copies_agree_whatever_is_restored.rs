@@ -217,7 +217,11 @@ impl Run {
         assert!(!decisions.contains(&Decision::Malformed));
         let mut decisions = decisions.into_iter();
         requests.retain(|request| match (decisions.next().unwrap(), request) {
-            (Decision::Wait | Decision::Recorded, _) if request.payment().is_some() => true,
+            (Decision::Wait | Decision::Recorded | Decision::Held, _)
+                if request.payment().is_some() =>
+            {
+                true
+            }
             (decision, request) => {
                 decision == Decision::Wait && matches!(request, Request::Change { .. })
             }
@@ -268,6 +272,7 @@ impl Run {
         let mut quiet = 0;
         for _ in 0..300 {
             let mark = self.sent.len();
+            self.processes.iter_mut().for_each(allow_held_credits);
             (0..self.processes.len()).for_each(|place| self.serve(place, 999));
             let sweeps = FIRMS
                 .map(|firm| CUSTOMERS.map(|id| self.net.sweeps(firm, id)).concat())
@@ -395,6 +400,25 @@ impl Run {
         }
         sum
     }
+}
+
+/// A remittance that settles just after its payee is blocked waits for a person, and so does its refund.
+fn allow_held_credits(it: &mut Process) {
+    let held = it
+        .gateway
+        .books
+        .tables
+        .reviews
+        .rows()
+        .filter(|it| it.is_open());
+    it.requests.extend(held.map(|review| {
+        Request::Verdict(Verdict {
+            review: review.id.clone(),
+            state: ReviewState::Allowed,
+            by: Some(text("officer")),
+            details: None,
+        })
+    }));
 }
 
 fn payees_firm(order: &Order) -> Option<Firm> {

@@ -83,6 +83,7 @@ pub use self::memory::Trust;
 use self::memory::{Progress, Proven, Sieve};
 pub use self::news::Happenings;
 pub use self::opening::{Opening, Owner};
+pub use self::owed_blocks::copy_owed_blocks;
 pub use self::payments::{kind_of, payee_in};
 pub use self::refusals::{RefusalFilter, RefusalPage};
 pub use self::remittances::{

@@ -7,7 +7,7 @@ use trellis_books::{Block, OwedBlocks, Text};
 
 use super::Books;
 use super::tables::{decode, encode};
-use crate::database::{Result, Session};
+use crate::database::{Database, Result, Session};
 use crate::error::Reply;
 
 /// The clauses that select those which are not posted.
@@ -23,9 +23,7 @@ impl Books {
 
     /// Whether the customer is to be blocked as soon as a ledger closes.
     pub async fn is_block_waiting(&self, customer: &Text) -> Reply<bool> {
-        let sql = format!("SELECT body {UNPOSTED}");
-        let bodies: Vec<(String,)> = self.database.turn().await?.query(&sql, vec![]).await?;
-        let blocks: Vec<Block> = Result::from_iter(bodies.iter().map(|it| decode(&it.0)))?;
+        let blocks = unposted(&self.database).await?;
         let (_, Some(row)) = self.customer_row(customer.clone()).await? else {
             return Ok(false);
         };
@@ -61,6 +59,20 @@ pub async fn note_posted(session: &mut Session, listed: &[Block], owed: &OwedBlo
         }
     }
     Ok(())
+}
+
+/// For books that move to another database.
+pub async fn copy_owed_blocks(source: &Database, target: &mut Session) -> Result<()> {
+    for block in unposted(source).await? {
+        keep(target, &block).await?;
+    }
+    Ok(())
+}
+
+async fn unposted(database: &Database) -> Result<Vec<Block>> {
+    let sql = format!("SELECT body {UNPOSTED}");
+    let bodies: Vec<(String,)> = database.turn().await?.query(&sql, vec![]).await?;
+    bodies.iter().map(|(body,)| decode(body)).collect()
 }
 
 /// Returns whether it is still owed.

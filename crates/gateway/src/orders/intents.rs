@@ -63,13 +63,15 @@ impl Orders {
             named: phones,
             ..it.placement(payer, money, Destination::Customer(payee))
         };
-        check_two_customers(&placement)?;
         placement.order.reference = read_reference(&request.reference)?;
         let request = |placement| Request::Hold {
             placement,
             lifetime_ms,
         };
-        let answered = self.pass(&it, &mut placement, request, None).await?;
+        let answered = match self.answer_if_to_itself(&it, &placement).await? {
+            None => self.pass(&it, &mut placement, request, None).await?,
+            answered => answered,
+        };
         let answered = answered.expect("a hold is never just cleared");
         let row = self.made_by(&it, answered, IntentKind::Hold).await?;
         Ok(self.books.show_hold(&row))
@@ -112,7 +114,9 @@ impl Orders {
             named: phones,
             ..it.placement(payer, money, Destination::Customer(intent.payee))
         };
-        check_two_customers(&placement)?;
+        if let Some(answered) = self.answer_if_to_itself(&it, &placement).await? {
+            return self.answer(&it, answered).await;
+        }
         placement.order.reference = intent.reference;
         placement.order.purpose = Some(Purpose::Request(id));
         self.answer(&it, self.place(&it, placement, None).await?)
@@ -156,11 +160,23 @@ impl Orders {
         let refusal = self.answer(it, answered).await.err();
         Err(refusal.unwrap_or_else(|| unrecorded(Decision::KeyReused)))
     }
-}
 
-fn check_two_customers(placement: &Placement) -> Reply<()> {
-    match placement.order.spends_nothing() {
-        true => Err(ErrorCode::BadRequest.because("the payer and the payee are the same customer")),
-        false => Ok(()),
+    /// An order needs two customers. A phone number may have gone from one to the other since its key was answered, and then
+    /// that answer stands.
+    async fn answer_if_to_itself(
+        &self,
+        it: &Ordering,
+        placement: &Placement,
+    ) -> Reply<Option<Answered>> {
+        if !placement.order.spends_nothing() {
+            return Ok(None);
+        } else if !placement.named.is_empty() {
+            (self.intake.await_the_present(&it.grounds, it.patience())).await?;
+            if let Some(answered) = self.books.settled(it.key.id, it.deadline).await? {
+                return Ok(Some(answered));
+            }
+        }
+        let error = ErrorCode::BadRequest.because("the payer and the payee are the same customer");
+        self.refuse(it, error).await.map(Some)
     }
 }
