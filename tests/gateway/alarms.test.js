@@ -12,7 +12,7 @@ import { Site, eventually, sqliteFile, startNetwork, trellis } from "./processes
 import { customerSecret } from "./seeds.js";
 import { whileStopped } from "./setbacks.js";
 
-let site, network, firm;
+let site, network, firm, restore;
 
 const keyOf = (customer) => new DirectPayer(network.nodes[0].api, network.hash, customerSecret(firm.dir, customer));
 const alarms = async () => (await firm.call("GET", "/v1/status")).alarms;
@@ -25,6 +25,7 @@ before(async () => {
   await firm.setUp([]);
   await firm.addCustomer("ann");
   await whileStopped(firm, async () => {
+    restore = await firm.database.dump();
     const thief = keyOf("ann");
     await firm.deposit(thief.address, "7", "USD");
     const { number } = await eventually("it is indexed", async () => (await http(`${thief.node}/v1/addresses/${thief.address}/outputs`)).body.outputs[0]);
@@ -53,6 +54,17 @@ test("reconciliation finds the money of a customer whom the books never had", as
   await writeFile(file, "id\nann\nnever-created\n");
   const { customers_checked, differences } = await firm.reconcile(undefined, "--customers", file);
   assert.deepEqual([customers_checked, differences], [2, [{ what: "unswept deposits", customer: "never-created", asset: "USD", books: "0.00", ledger: "7.00" }]]);
+});
+
+test("no command gives the all-clear from a backup that is older than the alarm", async () => {
+  await whileStopped(firm, async () => {
+    for (const command of ["alarms", "reconcile"]) {
+      await restore();
+      restore = await firm.database.dump();
+      assert.match((await failure("gateway", command, firm.config)).stdout, /a deposit of ann was spent/);
+    }
+  });
+  await firm.ready();
 });
 
 test("an alarm that an operator has seen does not come back with rebuilt books, and none can be seen in advance", async () => {

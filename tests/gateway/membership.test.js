@@ -96,3 +96,31 @@ test("with the seed alone, the customers of a firm whose sponsor was expelled ar
   assert.deepEqual(await outcomes(), ["cal 5.00 USD blocked"]);
   assert.deepEqual([await north.balances("ann"), await north.balances("bea")], [{ KES: "7.00", USD: "70.00" }, { USD: "4.00" }]);
 });
+
+test("a firm whose sponsor was expelled gives receipts for payments from before and after", async () => {
+  // The liquidator's file has revoked its tokens.
+  await writeFile(shop.config, (await readFile(shop.config, "utf8")).replace(/revision = \d+/, "revision = 2000"));
+  shop.gateways[0].start();
+  const { entries } = await eventually("it answers", () => shop.call("GET", "/v1/customers/ann/history"));
+  for (const kind of ["remittance_sent", "payment"]) {
+    const { payment } = entries.find((entry) => entry.kind === kind);
+    const file = join(site.folder, "late-receipt.json");
+    await writeFile(file, JSON.stringify(await eventually("there is a receipt", () => shop.call("GET", `/v1/payments/${payment}/receipt`))));
+    await trellis("wallet", "verify", file, "--genesis", join(network.dir, "genesis.json"), "--firm", "north");
+  }
+});
+
+test("a credit that waited for a screening service which is gone waits for a person, and its customer is paid the rest", async () => {
+  const firm = new Firm(site, network, "east", sqliteFile(site, "screened"), { screens: true });
+  await firm.setUp([]);
+  const address = await firm.addCustomer("ann", {}, { USD: "100" });
+  await firm.receiver.expect("review.allowed", () => true);
+  await firm.gateways[0].kill();
+  await firm.deposit(address, "1", "USD");
+  await writeFile(firm.config, (await readFile(firm.config, "utf8")).replace(/^screening_url.*/m, ""));
+  const list = join(firm.dir, "claims.csv");
+  await writeFile(list, `id,address\nann,${north.customers.get("ned")}`);
+  const { stdout } = await trellis("gateway", "wind-up", firm.config, list, "--token", "all").catch((error) => error);
+  assert.match(stdout, /ann,100.00,USD,confirmed.*\nann,1.00,USD,held/);
+  assert.equal((await firm.database.query("SELECT id FROM posted_reviews WHERE state = 'held'")).length, 1);
+});

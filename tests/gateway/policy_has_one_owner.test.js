@@ -166,6 +166,14 @@ test("a reload refuses a renamed token, and logs no secret of a line that has a 
   await reload(gateway, /cannot be renamed/);
 });
 
+test("`gateway token` writes no name that would keep the file from being recorded", async () => {
+  const firm = create("names");
+  await firm.configure([]);
+  const before = await read(firm.config);
+  for (const name of ["", "carol\r", "c".repeat(257)]) await assert.rejects(trellis("gateway", "token", firm.config, name, "read"), /cannot be a token's name/);
+  assert.equal(await read(firm.config), before);
+});
+
 test("commands are in the audit log, even with a file from before [compliance]", async () => {
   const firm = create("audited", { gateways: 2 });
   await firm.setUp([]);

@@ -1,17 +1,14 @@
 // Each deposit reaches its customer, and each new address is under the seed in force, whichever seeds' files a gateway has.
 
 import assert from "node:assert/strict";
-import { createHash } from "node:crypto";
 import { copyFile, readFile, rename, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { ed25519 } from "@noble/curves/ed25519.js";
-import { bech32m } from "@scure/base";
-
+import { DirectPayer } from "./direct_payer.js";
 import { Firm } from "./firms.js";
-import { secretAt } from "./key_paths.js";
 import { Site, eventually, sqliteFile, startNetwork, trellis } from "./processes.js";
+import { customerSecret } from "./seeds.js";
 
 let site, network;
 
@@ -21,16 +18,12 @@ before(async () => {
 });
 after(() => site?.close());
 
-async function firstAddress(firm, id) {
-  const digest = createHash("sha256").update(id).digest();
-  const secret = await secretAt(firm, 0, ...[0, 4, 8, 12].map((at) => digest.readUInt32BE(at)));
-  return bech32m.encode("trl", bech32m.toWords(ed25519.getPublicKey(secret)));
-}
+const firstAddress = (firm, id) => new DirectPayer(network.nodes[0].api, network.hash, customerSecret(firm.dir, id)).address;
 
 test("an import credits what waits under an earlier seed, and what comes there later, and shows only the new address", async () => {
   const firm = new Firm(site, network, "north", sqliteFile(site, "north"));
   await firm.setUp([]);
-  const [earlier, file] = [await firstAddress(firm, "gus"), join(firm.dir, "gus.csv")];
+  const [earlier, file] = [firstAddress(firm, "gus"), join(firm.dir, "gus.csv")];
   await firm.deposit(earlier, "21", "USD");
   await firm.changeSeed();
   await writeFile(file, "id\ngus\n");

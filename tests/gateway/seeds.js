@@ -11,8 +11,13 @@ const seedIn = (folder) => Buffer.from(readFileSync(join(folder, "seed.key"), "u
 /** By SLIP-10, at the path that the guide gives. */
 export function customerSecret(folder, customer) {
   const digest = createHash("sha256").update(customer).digest();
+  return secretAt(folder, 0, ...[0, 4, 8, 12].map((at) => digest.readUInt32BE(at)));
+}
+
+/** `path` follows the step that all of a gateway's paths begin with. */
+export function secretAt(folder, ...path) {
   let key = createHmac("sha512", "ed25519 seed").update(seedIn(folder)).digest();
-  for (const index of [5_526_092, 0, ...[0, 4, 8, 12].map((at) => digest.readUInt32BE(at))]) {
+  for (const index of [5_526_092, ...path]) {
     const data = Buffer.concat([Buffer.alloc(1), key.subarray(0, 32), Buffer.alloc(4)]);
     data.writeInt32BE(index | 0x8000_0000, 33);
     key = createHmac("sha512", key.subarray(32)).update(data).digest();

@@ -54,11 +54,15 @@ test("after a restart of the network that gave up ledgers", async (t) => {
   await Promise.all([gateway.addCustomer("shop"), gateway.addCustomer("cal"), gateway.deposit(10)]);
   await eventually("the deposit is credited", gateway.balance);
   const payout = await ask("POST", "/v1/payouts", { from: "maria", asset: "USD", rows: [{ to: "shop", amount: "7" }] });
+  await gateway.addCustomer("maria", { phone: "+12025550101" });
   it.write("gus.csv", "id\ngus\n");
 
   const restart = await backUp(it);
   assert.equal((await ask("POST", `/v1/payouts/${payout.id}/cancel`, {})).status, "cancelled");
   await ask("PUT", "/v1/customers/cal/controls", { blocked: true });
+  await gateway.addCustomer("maria", { name: "Maria Lopez" });
+  await gateway.addCustomer("dee");
+  await ask("PUT", "/v1/customers/dee/controls", { blocked: true });
   await gateway.deposit(500);
   const { address: underFirstSeed } = await gateway.addCustomer("gus");
   await changeSeed(it);
@@ -79,6 +83,16 @@ test("after a restart of the network that gave up ledgers", async (t) => {
   await t.test("a cancelled payout stays cancelled, and a blocked customer stays blocked", async () => {
     const [{ status }, { blocked }] = [await ask("GET", `/v1/payouts/${payout.id}`), await ask("GET", "/v1/customers/cal/controls")];
     assert.deepEqual([status, blocked], ["cancelled", true]);
+  });
+
+  await t.test("a customer whose creation and block were both given up comes back blocked", async () => {
+    await gateway.addCustomer("dee");
+    assert.equal((await ask("GET", "/v1/customers/dee/controls")).blocked, true);
+  });
+
+  await t.test("a customer whose name was corrected keeps that name and her phone number", async () => {
+    const { name, phone } = await ask("GET", "/v1/customers/maria");
+    assert.deepEqual([name, phone], ["Maria Lopez", "+12025550101"]);
   });
 
   await t.test("a deposit to an address that was given up is credited once its customer is back", async () => {

@@ -5,7 +5,7 @@ import { join } from "node:path";
 
 import { blake3 } from "@noble/hashes/blake3.js";
 
-import { secretAt } from "../gateway/key_paths.js";
+import { secretAt } from "../gateway/seeds.js";
 
 /** The step to the secret behind a gateway's tags. */
 const TAGS = 2;
@@ -18,7 +18,7 @@ function withLength(bytes) {
 
 async function witnessName({ dir, network }) {
   const subject = [Buffer.from(network.hash, "hex"), await readFile("/proc/sys/kernel/random/boot_id"), Buffer.from(await realpath(join(dir, "last-ledger")))];
-  const message = Buffer.concat([await secretAt({ dir }, TAGS), withLength(Buffer.from("witness")), withLength(Buffer.concat(subject))]);
+  const message = Buffer.concat([Buffer.from(secretAt(dir, TAGS), "hex"), withLength(Buffer.from("witness")), withLength(Buffer.concat(subject))]);
   return `trellis-witness_${Buffer.from(blake3(message, { key: Buffer.from("trellis/gateway-tag".padEnd(32, "\0")) })).toString("hex", 0, 16)}`;
 }
 

@@ -167,12 +167,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
             customers,
         }) => {
             let day = day.unwrap_or_else(Day::today);
-            return in_office(&config, async |office| {
+            return in_present_office(&config, async |office| {
                 office::reconcile(office, day, json, customers.as_deref()).await
             });
         }
         Some(Command::Alarms { config, seen: None }) => {
-            return in_office(&config, office::list_alarms);
+            return in_present_office(&config, office::list_alarms);
         }
         Some(Command::Alarms {
             config,
@@ -230,6 +230,12 @@ fn in_office<T>(config: &Path, work: impl AsyncFnOnce(&Office) -> Result<T>) -> 
         announce_command(&office).await?;
         work(&office).await
     })
+}
+
+/// For a command that gives an all-clear.
+fn in_present_office<T>(config: &Path, work: impl AsyncFnOnce(&Office) -> Result<T>) -> Result<T> {
+    block_on(async { Ok(trellis_gateway::catch_up(&Config::load(config)?).await?) })?;
+    in_office(config, work)
 }
 
 /// For a command that needs books which have caught up.
@@ -363,6 +369,7 @@ fn add_token(path: &Path, name: &str, scopes: &[Scope]) -> Result<()> {
     struct Addition {
         token: [Token; 1],
     }
+    Token::check_name(name)?;
     let is_new = Config::load(path)?
         .tokens
         .iter()

@@ -278,6 +278,14 @@ impl Token {
         }
     }
 
+    /// One that the log cannot take would keep the whole file from being recorded.
+    pub fn check_name(name: &str) -> Result<(), SetupError> {
+        let text = trellis_books::Text::new(name);
+        (text.map(drop)).map_err(|error| {
+            SetupError::Config(format!("{name:?} cannot be a token's name: {error}"))
+        })
+    }
+
     /// Stands for it in the audit log.
     pub(crate) fn summary(&self) -> serde_json::Value {
         serde_json::json!([self.name, hex::encode(&self.sha256.0[..4]), self.scopes])

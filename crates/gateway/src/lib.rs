@@ -86,6 +86,7 @@ mod sweeper;
 mod test_network;
 mod treasury;
 pub mod typed;
+mod unscreened;
 mod upgrade;
 mod webhooks;
 mod winding_up;
@@ -103,6 +104,8 @@ pub use orders::Orders;
 pub use partners::Certificate;
 pub use rebuild::rebuild;
 pub use seeds::Seeds;
-pub use service::{Engine, open_office, serve, upgrade_books, upgrade_without_books, view_account};
+pub use service::{
+    Engine, catch_up, open_office, serve, upgrade_books, upgrade_without_books, view_account,
+};
 pub use upgrade::IfInDoubt;
 pub use winding_up::{Claimant, PaidOut, WindingUp};

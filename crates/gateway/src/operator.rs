@@ -23,6 +23,7 @@ use crate::sweeper::OlderOutputs;
 
 /// A command gives up if the books get no ledger for this long, beyond the network's own gap between ledgers.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(20);
 
 pub struct Operator {
@@ -30,6 +31,21 @@ pub struct Operator {
     pub(crate) engine: Engine,
     older: OlderOutputs,
     pub office: Office,
+}
+
+/// Tries again for a while, if the failure is one that may pass.
+pub(crate) async fn persist<T>(
+    attempt: impl AsyncFn() -> Result<T, SetupError>,
+) -> Result<T, SetupError> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match attempt().await {
+            Err(error) if error.may_retry() && Instant::now() < deadline => {
+                sleep(PAUSE_AFTER_FAILURE).await
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 impl Operator {
@@ -40,9 +56,7 @@ impl Operator {
         while books.check_ready().await.is_err() {
             let patience = PATIENCE + Duration::from_millis(books.rulebook().charter.ledger_ms);
             if timeout(patience, postings.changed()).await.is_err() {
-                return Err(books
-                    .why_stopped()
-                    .map_or(SetupError::NotCaughtUp, SetupError::Config));
+                return Err(engine.why_behind());
             }
         }
         books.learn_of_rules().await;

@@ -64,8 +64,24 @@ impl Receipts {
         })
     }
 
+    /// A receipt is proved for a member. Once the sponsor has left the network, another stands in for it.
+    fn verifier(&self) -> Reply<Verifier> {
+        let (known, roster) = (self.verifier.lock().clone(), self.books.roster());
+        let (map, reader) = (roster.map(), known.newest());
+        let Some(other) = map
+            .firms
+            .first()
+            .filter(|_| map.firm(&reader.firm).is_none())
+        else {
+            return Ok(known);
+        };
+        let resumed = Verifier::resume(self.books.genesis(), &other.name, known.maps().into());
+        let resumed = resumed.map_err(|error| ErrorCode::TryLater.because(error))?;
+        Ok(resumed.with_restarts(reader.restarts.clone()))
+    }
+
     async fn prove(&self, payment: &Hash, ledger: u64) -> Reply<Proof> {
-        let mut verifier = self.verifier.lock().clone();
+        let mut verifier = self.verifier()?;
         let proof = (self.nodes).prove(&mut verifier, payment, Some(ledger));
         let proof = proof.await.map_err(|error| {
             ErrorCode::TryLater.because(format!("no node has proved ledger {ledger}: {error}"))

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use trellis_books::AccountView;
+use trellis_books::rows::{Head, Stage};
 use trellis_client::wallet::Nodes;
 use trellis_client::{Client, ClientOptions};
 use trellis_net::TlsCertificate;
@@ -25,6 +26,7 @@ use crate::http::Port;
 use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::office::Office;
+use crate::operator::PATIENCE;
 use crate::orders::Orders;
 use crate::partner_api::{Authorizer, Desk, Issuer, PartnerServer, Payees};
 use crate::partners::{Identity, Partners};
@@ -39,6 +41,7 @@ use crate::seeds::Seeds;
 use crate::submitter::Submitter;
 use crate::sweeper::{OlderOutputs, Sweeper};
 use crate::treasury::Treasury;
+use crate::unscreened::hold_as_rules_change;
 use crate::upgrade::{self, IfInDoubt};
 use crate::webhooks::{Webhooks, gateway_name, heed_events, pass_over_events, record_deliveries};
 use crate::{account, moving};
@@ -89,6 +92,10 @@ impl Engine {
         })
     }
 
+    pub(crate) fn why_behind(&self) -> SetupError {
+        (self.books.why_stopped()).map_or(SetupError::NotCaughtUp, SetupError::Config)
+    }
+
     pub(crate) fn older_outputs(&self) -> Result<OlderOutputs, SetupError> {
         Ok(OlderOutputs {
             sweeper: self.sweeper.clone(),
@@ -108,6 +115,31 @@ pub async fn open_office(config: &Config) -> Result<Office, SetupError> {
         awaited => awaited?,
     }
     Ok(Office::new(books, Nodes::new(nodes)?))
+}
+
+/// Posts the ledgers that the nodes have by now, unless a gateway has. A check of books that are behind would pass them wrongly.
+pub async fn catch_up(config: &Config) -> Result<(), SetupError> {
+    let (books, nodes) = open(config).await?;
+    let survey = async || {
+        account::Network::reach(config, &nodes)
+            .await?
+            .survey()
+            .await
+    };
+    let newest = crate::operator::persist(survey).await?.header;
+    // By its time, since books on a chain that was given up may have more ledgers than the network.
+    let has_it =
+        |head: &Head| head.stage == Stage::Live && head.close_time_ms >= newest.close_time_ms;
+    if has_it(&books.head().await?) {
+        return Ok(());
+    }
+    let engine = Engine::start(config).await?;
+    let mut postings = engine.books.postings();
+    while !has_it(&postings.borrow_and_update()) {
+        let posted = tokio::time::timeout(PATIENCE, postings.changed()).await;
+        let _ = posted.map_err(|_| engine.why_behind())?;
+    }
+    Ok(())
 }
 
 /// What it takes to read the account's log, and the nodes that have it. It opens no database.
@@ -278,6 +310,11 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         orders: orders.clone(),
     };
     tasks.spawn(reviewer.run());
+    tasks.spawn(hold_as_rules_change(
+        books.clone(),
+        orders.clone(),
+        policy.clone(),
+    ));
     tasks.spawn(books.clone().finish_erasures());
     tasks.spawn(end_expired(books.clone(), intake.clone()));
     tasks.spawn(older.sweep_lost_addresses());

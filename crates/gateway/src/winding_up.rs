@@ -1,6 +1,6 @@
 //! Paying a failed firm's customers out. It takes the seeds, and neither the firm's database nor its nodes.
 //!
-//! Each payment is an ordinary order for a whole balance. So a second run finds nothing to pay twice, and the rules in force hold.
+//! Each payment is an ordinary order for all of a balance that is under no review. So a second run finds nothing to pay twice, and the rules in force hold.
 
 use std::time::Duration;
 
@@ -11,9 +11,10 @@ use trellis_books::{Credential, Text};
 use crate::books::HoldFilter;
 use crate::config::{Config, Scope};
 use crate::error::{ApiError, ErrorCode, Reply, SetupError};
-use crate::model::{Balance, HoldStatus, IntentKind, Payment, PaymentRequest};
+use crate::model::{HoldStatus, IntentKind, Payment, PaymentRequest};
 use crate::operator::Operator;
 use crate::orders::Orders;
+use crate::unscreened;
 
 const CUSTOMERS_AT_ONCE: usize = 2_000;
 /// For each customer.
@@ -35,7 +36,8 @@ pub struct Claimant {
 
 pub struct PaidOut<'a> {
     pub claimant: &'a Claimant,
-    pub balance: Balance,
+    pub amount: String,
+    pub asset: String,
     pub outcome: Result<Payment, ApiError>,
     /// The ids of the holds that were voided for it.
     pub voided: Vec<String>,
@@ -59,9 +61,11 @@ impl<'a> WindingUp<'a> {
         let key_prefix = engine
             .books
             .look(|rows| rows.tables.key_prefix().to_string());
+        let orders = Orders::new(engine.books.clone(), engine.intake.clone(), None);
+        (unscreened::hold(&engine.books, &orders).await).map_err(|_| SetupError::NotCaughtUp)?;
         Ok(WindingUp {
             key_prefix: key_prefix.await.map_err(|_| SetupError::NotCaughtUp)?,
-            orders: Orders::new(engine.books.clone(), engine.intake.clone(), None),
+            orders,
             operator,
             token: Scope::Pay.held_by(&name),
         })
@@ -99,35 +103,49 @@ impl<'a> WindingUp<'a> {
     async fn pay_one(&self, claimant: &'a Claimant) -> Reply<Vec<PaidOut<'a>>> {
         let mut paid = Vec::new();
         for balance in self.operator.office.balances(&claimant.id).await? {
-            let request = PaymentRequest {
-                from: claimant.id.clone(),
-                to: claimant.address.clone(),
-                amount: balance.amount.clone(),
-                asset: balance.asset.clone(),
-                reference: None,
-            };
-            let (mut outcome, mut voided) = (self.order(&request).await, Vec::new());
-            let lacks_funds = outcome
-                .as_ref()
-                .is_err_and(|it| it.code == ErrorCode::InsufficientFunds);
-            let assets = self.operator.engine.books.assets();
-            if lacks_funds
-                && assets
-                    .parse_or_zero(&balance.under_review, &balance.asset)?
-                    .units
-                    == 0
-            {
-                voided = self.void_holds(&claimant.id, &balance.asset).await?;
-                outcome = self.order(&request).await;
-            }
-            paid.push(PaidOut {
+            let (assets, asset) = (self.operator.engine.books.assets(), &balance.asset);
+            let locked = assets.parse_or_zero(&balance.under_review, asset)?;
+            // A balance is negative only after an alarm.
+            let whole = assets
+                .parse(&balance.amount, asset)
+                .map_or(0, |it| it.units);
+            let part = |units: u64, (outcome, voided)| PaidOut {
+                claimant,
+                amount: assets.format(locked.asset, units),
+                asset: asset.clone(),
                 outcome,
                 voided,
-                claimant,
-                balance,
-            });
+            };
+            if let free @ 1.. = whole.saturating_sub(locked.units) {
+                let request = PaymentRequest {
+                    from: claimant.id.clone(),
+                    to: claimant.address.clone(),
+                    amount: assets.format(locked.asset, free),
+                    asset: asset.clone(),
+                    reference: None,
+                };
+                paid.push(part(free, self.pay_despite_holds(&request).await?));
+            }
+            if locked.units > 0 {
+                let held = ErrorCode::Held.because("it is under review, or was refused");
+                paid.push(part(locked.units, (Err(held), Vec::new())));
+            }
         }
         Ok(paid)
+    }
+
+    /// With the holds that it has voided.
+    async fn pay_despite_holds(
+        &self,
+        request: &PaymentRequest,
+    ) -> Reply<(Reply<Payment>, Vec<String>)> {
+        match self.order(request).await {
+            Err(error) if error.code == ErrorCode::InsufficientFunds => {
+                let voided = self.void_holds(&request.from, &request.asset).await?;
+                Ok((self.order(request).await, voided))
+            }
+            outcome => Ok((outcome, Vec::new())),
+        }
     }
 
     async fn order(&self, request: &PaymentRequest) -> Reply<Payment> {
@@ -167,9 +185,18 @@ impl<'a> WindingUp<'a> {
     /// What all customers together are still owed, as `12.50 USD`.
     pub async fn still_owed(&self) -> Reply<Vec<String>> {
         let books = &self.operator.engine.books;
-        let (totals, assets) = (books.look(|it| it.head.totals.clone()), books.assets());
-        let owed = totals.await?.into_iter().filter(|(_, it)| it.balances != 0);
-        let amounts = owed.map(|(id, it)| [assets.format(id, it.balances), assets.code(id)]);
+        let owed = books.look(|rows| {
+            // After a theft, `_suspense` owes what is gone, and the total would hide as much of the customers' claims.
+            let owed = rows.head.totals.iter().map(|(&asset, it)| {
+                (
+                    asset,
+                    it.balances - rows.tables.balance(&Text::suspense(), asset).amount.min(0),
+                )
+            });
+            Vec::from_iter(owed.filter(|(_, amount)| *amount != 0))
+        });
+        let (owed, assets) = (owed.await?.into_iter(), books.assets());
+        let amounts = owed.map(|(id, amount)| [assets.format(id, amount), assets.code(id)]);
         Ok(amounts.map(|it| it.join(" ")).collect())
     }
 }

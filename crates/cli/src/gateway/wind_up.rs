@@ -41,7 +41,8 @@ pub async fn run(operator: &Operator, args: &Args) -> Result<ExitCode> {
     while let Some(paid) = payments.try_next().await? {
         for PaidOut {
             claimant,
-            balance,
+            amount,
+            asset,
             outcome,
             voided,
         } in paid
@@ -50,14 +51,7 @@ pub async fn run(operator: &Operator, args: &Args) -> Result<ExitCode> {
                 Ok(payment) => (json!(payment.status), Some(payment.ledger_payment)),
                 Err(error) => (json!(error.code), None),
             };
-            report.serialize((
-                &claimant.id,
-                balance.amount,
-                balance.asset,
-                outcome,
-                id,
-                voided.join(" "),
-            ))?;
+            report.serialize((&claimant.id, amount, asset, outcome, id, voided.join(" ")))?;
         }
         report.flush()?;
     }

@@ -143,18 +143,23 @@ impl Books {
         rows.into_iter().map(read).collect()
     }
 
-    /// Forgets all but the customers who have lost an address, which payers may still use.
-    pub(crate) async fn end_rebuild(&self) -> Result<()> {
+    /// Payers may still use those.
+    pub(crate) async fn note_lost_addresses(&self) -> Result<()> {
         let lost = self.changed_rows::<Address>().await?.into_iter();
         let lost = lost
             .map(|(it, _)| json!({ "source": "lost_addresses", "id": it.customer, "body": "" }));
         let mut session = self.database.transaction().await?.unhurried();
-        super::erasures::forget_those_of_lost_ledgers(&mut session).await?;
         for part in Vec::from_iter(lost).chunks(super::tables::ROWS_IN_A_STATEMENT) {
             session
                 .upsert("former_rows", part, "ON CONFLICT DO NOTHING")
                 .await?;
         }
+        session.commit().await
+    }
+
+    pub(crate) async fn end_rebuild(&self) -> Result<()> {
+        let mut session = self.database.transaction().await?.unhurried();
+        super::erasures::forget_those_of_lost_ledgers(&mut session).await?;
         let sql = "DELETE FROM former_rows WHERE source <> 'lost_addresses'";
         session.execute(sql, vec![]).await?;
         session.commit().await

@@ -26,6 +26,7 @@ pub async fn rebuild(config: &Config, tell: impl FnOnce(&Lost)) -> Result<Operat
         lines: books.list_lost().await?,
         unsaved: plan.unsaved,
     });
+    books.note_lost_addresses().await?;
     stops::decide_again(&operator.engine).await?;
     books.end_rebuild().await?;
     Ok(operator)

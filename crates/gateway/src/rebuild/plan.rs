@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 use trellis_books::rows::{Head, Link};
 use trellis_client::Client;
 
@@ -12,9 +12,7 @@ use crate::account::{self, BaseWriter, Beginning, Network, Survey};
 use crate::books::{Books, Opening};
 use crate::config::Config;
 use crate::follower::Ledgers;
-use crate::operator::PATIENCE;
-
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
+use crate::operator::{PATIENCE, persist};
 
 pub struct Plan {
     pub opening: Opening,
@@ -31,19 +29,12 @@ impl Plan {
         books: &Books,
         nodes: &[Client],
     ) -> Result<Plan, SetupError> {
-        let deadline = Instant::now() + PATIENCE;
-        loop {
-            match Plan::make(config, books, nodes).await {
-                Err(error) if error.may_retry() && Instant::now() < deadline => {
-                    sleep(PAUSE_AFTER_FAILURE).await
-                }
-                Err(SetupError::Node(error)) => {
-                    return Err(SetupError::NotRebuilt(error.to_string()));
-                }
-                Err(SetupError::OldBooksMissing) => return Err(SetupError::BaseGivenUp),
-                made => return made,
-            }
-        }
+        let made = persist(async || Plan::make(config, books, nodes).await).await;
+        made.map_err(|error| match error {
+            SetupError::Node(error) => SetupError::NotRebuilt(error.to_string()),
+            SetupError::OldBooksMissing => SetupError::BaseGivenUp,
+            error => error,
+        })
     }
 
     async fn make(config: &Config, books: &Books, nodes: &[Client]) -> Result<Plan, SetupError> {

@@ -1,52 +1,56 @@
 //! Decisions that kept money from moving, and were given up with their ledgers. Without them a gateway would pay by itself, before
-//! anyone had read what was lost. So they are recorded again.
+//! anyone had read what was lost. So they are recorded again, and so are changes of names and phone numbers.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 use trellis_books::records::{
-    Controls, PauseCause, PayoutAction, Review, ReviewState, Steering, TreasuryKind, TreasuryOrder,
-    TreasuryState,
+    Controls, PauseCause, PayoutAction, Profile, Review, ReviewState, Steering, TreasuryKind,
+    TreasuryOrder, TreasuryState,
 };
 use trellis_books::rows::{Customer, Payout, PayoutStatus};
 use trellis_books::{Authority, Change, Request};
 
 use crate::SetupError;
+use crate::books::tables::Stored;
 use crate::intake::grounds;
 use crate::operator::PATIENCE;
 use crate::service::Engine;
 
 const ASKED_AT_ONCE: usize = 1_000;
 
-/// One that is overtaken has been decided anew meanwhile.
-pub async fn decide_again(Engine { books, intake, .. }: &Engine) -> Result<(), SetupError> {
-    let mut stops = Vec::from_iter(books.changed_rows().await?.into_iter().filter_map(block));
-    stops.extend(
-        books
-            .changed_rows()
-            .await?
-            .into_iter()
-            .filter_map(stop_payout),
-    );
-    stops.extend(
-        books
-            .changed_rows()
-            .await?
-            .into_iter()
-            .filter_map(hold_back),
-    );
-    stops.extend(
-        books
-            .changed_rows()
-            .await?
-            .into_iter()
-            .filter_map(end_order),
-    );
+pub async fn decide_again(engine: &Engine) -> Result<(), SetupError> {
+    ask_for_each(engine, describe).await?;
+    ask_for_each(engine, block).await?;
+    ask_for_each(engine, stop_payout).await?;
+    ask_for_each(engine, hold_back).await?;
+    ask_for_each(engine, end_order).await
+}
+
+/// `decide` gets each row that has changed, as it was and as it is. A request that is overtaken has been decided anew meanwhile.
+async fn ask_for_each<R: Stored>(
+    Engine { books, intake, .. }: &Engine,
+    decide: fn((R, Option<R>)) -> Option<Request>,
+) -> Result<(), SetupError> {
+    let stops = books.changed_rows().await?.into_iter().filter_map(decide);
     let own = grounds(Authority::Gateway);
     let asked = stream::iter(stops).map(|it| intake.ask(it, &own, Instant::now() + PATIENCE));
     let outcomes = asked
         .buffer_unordered(ASKED_AT_ONCE)
         .try_for_each(async |_| Ok(()));
     outcomes.await.map_err(|_| SetupError::RebuildUnfinished)
+}
+
+/// The database has only a customer's last name and phone number, so its profile must name those. A blocked customer whose
+/// creation was lost is created again, or it would come back without its block.
+fn describe((former, present): (Customer, Option<Customer>)) -> Option<Request> {
+    let details = former.profile.details;
+    let (profile, since) = match present {
+        Some(it) if it.profile.details != details => (it.profile, it.changed),
+        None if former.controls.blocked => (former.profile, 0),
+        _ => return None,
+    };
+    let change = Profile { details, ..profile }.into();
+    Some(Request::Change { change, since })
 }
 
 fn block((former, present): (Customer, Option<Customer>)) -> Option<Request> {
