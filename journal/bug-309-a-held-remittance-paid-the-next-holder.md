@@ -6,7 +6,7 @@
 
 **Cause.** A review remembers its payee only for a plain payment. No partner may hear of an order before its verdict, so a remittance's payee was first looked up afterwards.
 
-**Fix.** The offer says when the order was held, or when its payout was ordered if that needed an approver. A contact's details now say when they were written, and the payee's firm declines if that is later. We did not use the ledger of the profile's last change, since an unchanged `PUT` and a change of seed both move that. Demanding a token or a beneficiary would have refused orders that work today.
+**Fix.** The offer says when the order was held, or when its payout was ordered if that needed an approver. A contact's details now say when they were written, and the payee's firm declines if that is later. A plain payment gets the same check if its payee's id is made of the number. We did not use the ledger of the profile's last change, since an unchanged `PUT` and a change of seed both move that. Demanding a token or a beneficiary would have refused orders that work today.
 
 **Cost.** A corrected name, or one that is put again after a restore, also declines such an order. Changes that an earlier release wrote have no time, and pass. Each remittance to a number takes one more read.
 

@@ -92,6 +92,17 @@ test("a held remittance is declined if its number changes hands meanwhile, and o
   }));
 });
 
+test("a held payment within the firm is declined if its number and its id go to a new owner", async () => {
+  const { id, phone } = await newPayee("Wanjiru", shop);
+  const payment = { from: "ann", to: phone, amount: "60", asset: "USD" };
+  assert.equal((await shop.send("POST", "/v1/payments", payment, { key: id })).body.code, "held");
+  await newPayee("One ledger later");
+  await shop.addCustomer(id, { name: "Otieno" });
+  const review = await shop.receiver.expect("review.held", (it) => it.idempotency_key === id);
+  await shop.call("PUT", `/v1/reviews/${review.id}/decision`, { allow: true }, { token: shop.tokensWithout.pay });
+  assert.equal(outcome(await shop.settle("/v1/payments", payment, { key: id })), "declined");
+});
+
 test("a payout's row fails if its number changes hands before the payout is approved", async () => {
   const [kept, lost] = [await newPayee("Bea"), await newPayee("Wanjiru")];
   const rows = [kept, lost].map(({ phone }) => ({ to: phone, firm: "east", amount: "30" }));

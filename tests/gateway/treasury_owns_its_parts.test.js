@@ -41,6 +41,11 @@ describe("a treasury order", { concurrency: true }, () => {
     for (const bank_reference of ["NORTH-41", "north 41"]) assert.equal((await ended(await place("funding", { bank_reference }))).status, "rejected");
   });
 
+  test("an order's own payment is never taken for one by hand", async () => {
+    const orders = await Promise.all(Array.from({ length: 30 }, () => place("funding", { amount: "1" })));
+    for (const order of orders) assert.equal((await act(issuer, await heard(order), "complete", "FT0")).problem ?? "none", "none");
+  });
+
   test("a redemption cannot be refunded by hand, in part while it is open, or once it is completed", async () => {
     const order = await place("redemption");
     const theirs = await heard(order);

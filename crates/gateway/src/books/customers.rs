@@ -83,7 +83,7 @@ impl Books {
         as_of: u64,
     ) -> Reply<Hash> {
         let mut dated = serde_json::json!(contact);
-        dated["since_ms"] = now_ms().max(self.working.head().close_time_ms).into();
+        dated["since_ms"] = now_ms().max(self.working.head().close_time_ms + 1).into();
         let text = dated.to_string();
         let mut row = DetailsRow::new(customer, contact.draw_salt(&text), text, as_of);
         row.phone.clone_from(&contact.phone);

@@ -117,6 +117,12 @@ impl Orders {
     /// `to` is the payee as the request names it.
     async fn make(&self, it: &Ordering, mut placement: Placement, to: &str) -> Reply<Payment> {
         let order = &mut placement.order;
+        if let Some(payee) = order.payee()
+            && self.books.has_new_owner(&it.key, payee, to).await?
+        {
+            let refused = self.refuse(it, Reason::NotAsReviewed.into()).await?;
+            return self.answer(it, refused).await;
+        }
         if payee_in(&order.to).as_deref() != Some(to) {
             let told = Particulars {
                 to: Some(to.into()),

@@ -20,24 +20,23 @@ pub struct Guesses {
 
 impl Guesses {
     /// Whether the partner may learn if any of a beneficiary's `names` is right. Each comes with whether it is. There must be
-    /// room for all to be wrong, or this answer would itself tell.
+    /// room for all new ones to be wrong, or this answer would itself tell.
     pub fn admit(&self, day: u64, customer: &str, names: &[(String, bool)]) -> bool {
         let counter = (self.hasher.hash_one(customer) % COUNTERS) as u32;
         let mut all = self.wrong.lock();
         if all.0 != day {
             *all = (day, HashMap::new());
         }
-        if all.1.get(&counter).map_or(0, Vec::len) + names.len() > MOST_WRONG {
+        let hash =
+            |(name, is_right): &(String, bool)| (self.hasher.hash_one(name) as u32, *is_right);
+        let mut new = HashMap::<_, _>::from_iter(names.iter().map(hash));
+        let known = all.1.get(&counter).map_or(&[][..], Vec::as_slice);
+        new.retain(|hash, _| !known.contains(hash));
+        if known.len() + new.len() > MOST_WRONG {
             return false;
         }
-        for (name, _) in names.iter().filter(|(_, is_right)| !is_right) {
-            let (wrong, hash) = (
-                all.1.entry(counter).or_default(),
-                self.hasher.hash_one(name) as u32,
-            );
-            if !wrong.contains(&hash) {
-                wrong.push(hash);
-            }
+        for (hash, _) in new.into_iter().filter(|(_, is_right)| !is_right) {
+            all.1.entry(counter).or_default().push(hash);
         }
         true
     }
@@ -52,7 +51,7 @@ mod tests {
         let guesses = Guesses::default();
         let admitted = |day, is_right| {
             (0..99)
-                .filter(|it| guesses.admit(day, "ann", &[(format!("{it}"), is_right)]))
+                .filter(|it| guesses.admit(day, "ann", &[(format!("{it} {is_right}"), is_right)]))
                 .count()
         };
         let tries = [(1, true), (1, false), (1, true), (2, true)];
@@ -69,7 +68,7 @@ mod tests {
             let names = Vec::from_iter(names.chars().map(|it| (it.into(), it == 'R')));
             guesses.admit(1, "ann", &names)
         };
-        let tries = ["Rabcdefghij", "Rabcd", "Rabcd", "Refghi", "efghij", "R"];
+        let tries = ["Rabcdefghij", "Rabcde", "Rabcde", "Rfghi", "ijk", "R"];
         assert_eq!(tries.map(admit), [false, true, true, true, false, true]);
     }
 }

@@ -28,7 +28,11 @@ impl Remittances {
             {
                 let pays_it = |it: &TreasuryOrder| (&it.partner, it.link) == (firm, Some(request));
                 let open = self.books.open_treasury_orders().await?;
-                (open.into_iter().find(pays_it), None)
+                match open.into_iter().find(pays_it) {
+                    // The version that pays may not be saved yet.
+                    Some(saved) => (self.books.treasury_order(saved.id).await?, None),
+                    None => (None, None),
+                }
             }
             _ => (None, None),
         };

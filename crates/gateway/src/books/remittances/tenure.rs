@@ -4,10 +4,15 @@
 //! therefore says since when it has waited, and the payee's firm knows since when the payee has had its number and its name.
 
 use serde::Deserialize;
-use trellis_books::records::{Key, Profile, Review};
+use trellis_books::Text;
+use trellis_books::records::{Key, Profile, Review, ReviewState};
 
 use crate::books::Books;
 use crate::error::{ApiError, Reply};
+use crate::typed::{has_phone, is_phone};
+
+/// Every phone number has this many, however its beginning is written.
+const LAST_DIGITS: usize = 7;
 
 /// A part of a contact's details. Those of earlier releases lack it.
 #[derive(Deserialize)]
@@ -29,6 +34,27 @@ impl Books {
             (approved.map(|it| it.created_ms)).or(reviewed.map(|it| it.opened_ms))
         });
         found.await
+    }
+
+    /// For a payment within the firm. Its review has its payee's id, which tells nothing if that id is made of the `phone` number,
+    /// and so goes to the number's next owner too.
+    pub async fn has_new_owner(&self, key: &Key, payee: &Text, phone: &str) -> Reply<bool> {
+        if !is_phone(phone) || !has_phone(payee.as_str(), &phone[phone.len() - LAST_DIGITS..]) {
+            return Ok(false);
+        }
+        let (review, payee) = (Review::id_of_order(key.id), payee.clone());
+        let found = self.look(move |rows| {
+            let review =
+                (rows.tables.reviews.get(&review)).filter(|it| it.state == ReviewState::Allowed)?;
+            Some((
+                review.opened_ms,
+                rows.tables.customers.get(&payee)?.profile.clone(),
+            ))
+        });
+        Ok(match found.await? {
+            Some((held_ms, profile)) => self.contact_since_ms(&profile).await? > held_ms,
+            None => false,
+        })
     }
 
     /// When the customer last got another number or name.
