@@ -10,7 +10,7 @@ node_modules sdk
 files() { git ls-files -z --cached --others --exclude-standard -- "$@"; }
 
 files '*.py' | xargs -0 "$linters/bin/ruff" check --no-cache
-files '*.py' | xargs -0 "$linters/bin/mypy"
+files '*.py' ':!tests/open-bugs' | xargs -0 "$linters/bin/mypy"
 files '*.js' '*.mjs' '*.ts' | xargs -0 tests/node_modules/.bin/oxlint --deny-warnings
 sdk/node_modules/.bin/tsc --project sdk --noEmit
 { files '*.sh' && git grep -lz '^#!/usr/bin/env bash'; } | xargs -0 "$linters/bin/shellcheck" --severity=warning
