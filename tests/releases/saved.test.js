@@ -109,7 +109,7 @@ for (const release of RELEASES) {
       await trellis("archive", "restore", join(nodeFolder(network, node.name), "node.toml"));
       await node.start();
       const { ledger } = await network.wallet("pay", "saver", "shop", "1", "USD");
-      await eventually("it has caught up", async () => (await ask({ network }, { node: node.name, path: "/v1/node" })).applied >= ledger);
+      await eventually("it has caught up", () => ask({ network }, { node: node.name, path: "/v1/node" }).then((it) => it.serving && it.applied >= ledger));
       await trellis("audit", node.api, "--network", network.hash, "--scratch", site.folder);
     });
   });

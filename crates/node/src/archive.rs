@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::io;
 use std::num::NonZeroU64;
-use std::path::{self, Path};
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -14,7 +14,6 @@ use object_store::path::{Path as Key, PathPart};
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 use parking_lot::Mutex;
-use path_clean::PathClean;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OnceCell, watch};
 use trellis_store::Archive;
@@ -71,17 +70,6 @@ impl ArchiveConfig {
         {
             *location = folder.join(&location).to_string_lossy().into();
         }
-    }
-
-    /// It is the same from whichever folder the node is started, and with or without a last slash.
-    pub(crate) fn whole_location(&self) -> io::Result<String> {
-        let whole = match self.location.as_deref() {
-            Some(folder) if !folder.starts_with(S3) => {
-                path::absolute(folder)?.clean().display().to_string()
-            }
-            other => other.unwrap_or_default().into(),
-        };
-        Ok(whole.trim_end_matches('/').into())
     }
 
     /// A folder that is not there counts as an archive that is down, since its disk may yet be mounted.

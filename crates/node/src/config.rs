@@ -345,7 +345,6 @@ impl NodeConfig {
             vote_mark: Some(Arc::new(mark)),
             snapshots: Some(self.snapshots.schedule()),
             archive: archive.map(|archive| archive.clone() as Arc<dyn Archive>),
-            archive_location: self.archive.whole_location()?,
             fetch_history_from: self.disk.fetch_history_from.map_or(1, NonZeroU64::get),
             ..Options::new(key)
         })

@@ -32,20 +32,6 @@ impl Identity {
         Ok(identity)
     }
 
-    /// Records where the mark was last found.
-    pub fn note_location(files: &Files, location: &String) -> Result<(), StorageError> {
-        // A start on a full disk must be able to prune before it writes anything.
-        if files.load(Name::ArchiveLocation)?.as_ref() != Some(location) {
-            files.save(Name::ArchiveLocation, location)?;
-        }
-        Ok(())
-    }
-
-    pub fn was_seen_elsewhere_than(files: &Files, location: &str) -> Result<bool, StorageError> {
-        let seen: Option<String> = files.load(Name::ArchiveLocation)?;
-        Ok(seen.is_some_and(|it| it != location))
-    }
-
     fn object(&self) -> String {
         format!("marks/{}", self.mark)
     }

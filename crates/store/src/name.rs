@@ -22,8 +22,6 @@ pub(crate) enum Name {
     Catalog(u64),
     /// Which archive the catalog is about.
     ArchiveIdentity,
-    /// Where that archive was last found.
-    ArchiveLocation,
     /// The seals on changes of the trust map, from segments that were pruned.
     KeptSeals,
     /// The commit certificates that make up for missing seals on this ledger, which changed the trust map.
@@ -71,7 +69,6 @@ impl Name {
             Name::Log(number) => ("log", Some(number)),
             Name::Catalog(number) => ("archive-catalog", Some(number)),
             Name::ArchiveIdentity => ("archive-identity", None),
-            Name::ArchiveLocation => ("archive-location", None),
             Name::KeptSeals => ("kept-seals", None),
             Name::Commits(number) => ("commits", Some(number)),
             Name::ChangeOfKeys(number) => ("change-of-keys", Some(number)),
@@ -117,7 +114,6 @@ impl Name {
             return [
                 Genesis,
                 ArchiveIdentity,
-                ArchiveLocation,
                 KeptSeals,
                 Staging,
                 StagedTail,

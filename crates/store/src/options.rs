@@ -39,8 +39,6 @@ pub struct Options {
     pub fetch_history_from: u64,
     /// Without it, the folder keeps all history.
     pub archive: Option<Arc<dyn Archive>>,
-    /// Where the operator has said that it is. Only a change of this lets an empty place become the archive.
-    pub archive_location: String,
     /// The restarts of the network that a restore from an archive may follow.
     pub restarts: Restarts,
 }
@@ -60,7 +58,6 @@ impl Options {
             snapshots: Some(Schedule::default()),
             fetch_history_from: 1,
             archive: None,
-            archive_location: String::new(),
             restarts: Restarts::default(),
         }
     }

@@ -121,33 +121,22 @@ impl Archiver {
         }
     }
 
-    /// A node may be given another location for as long as it can fill that from its own folder. If the location is
-    /// the same and the mark is gone, its disk may only be unmounted.
+    /// Only the removal of the identity's file lets a place without the mark become the archive. A new location does not,
+    /// since the archive may have been moved to a disk that is not mounted.
     fn first_identity(&self) -> Result<Identity, StorageError> {
         let (files, archive) = (&self.shared.files, &*self.archive);
-        let names = files.list()?;
-        let has_pruned = !self.shared.gaps.lock().pruned().is_empty()
-            || names.iter().any(|it| matches!(it, Name::PackedGenesis(_)))
-            || !names.contains(&Name::Log(1)) && names.iter().any(|it| matches!(it, Name::Log(_)));
-        let location = &self.shared.options.archive_location;
-        let may_begin_anew = !has_pruned && Identity::was_seen_elsewhere_than(files, location)?;
         if let Some(kept) = Identity::load(files)? {
-            if kept.is_of(archive)? {
-                return Identity::note_location(files, location).map(|()| kept);
-            } else if !may_begin_anew {
-                return Err(Identity::mismatch());
-            }
+            return Ok(kept);
         }
         // Another network's archive gets no mark. Nor does an empty place if the file is damaged, since only its removal
         // is the operator's word.
-        if !self.has_genesis()? && !may_begin_anew && names.contains(&Name::ArchiveIdentity) {
+        if !self.has_genesis()? && files.list()?.contains(&Name::ArchiveIdentity) {
             return Err(Identity::mismatch());
         }
         let catalog = &self.shared.catalog;
         (catalog.volumes()?.into_iter()).try_for_each(|volume| catalog.forget_volume(volume))?;
         files.sync_names()?;
-        let identity = Identity::create(files, archive)?;
-        Identity::note_location(files, location).map(|()| identity)
+        Identity::create(files, archive)
     }
 
     /// Archives a little more, with no ledger after `last`. Returns whether there was anything.

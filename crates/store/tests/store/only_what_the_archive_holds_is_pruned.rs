@@ -18,7 +18,6 @@ fn chain(ledgers: u64) -> Chain {
 fn options(archive: &Arc<MemoryArchive>) -> Options {
     Options {
         archive: Some(archive.clone()),
-        archive_location: format!("{:p}", *archive),
         ..Options::tiny(&key())
     }
 }
@@ -115,8 +114,11 @@ fn nothing_is_written_or_pruned_while_the_archive_is_away() {
 #[test]
 fn an_archive_that_takes_the_place_of_another_gets_all_history() {
     let (chain, old, new) = (chain(30), Arc::default(), Arc::default());
-    let tape = founded(&chain);
+    let mut tape = founded(&chain);
     for archive in [&old, &new] {
+        let mut image = tape.image();
+        image.remove("archive-identity");
+        tape = Tape::of(image);
         let mut node = Node::open_with(&chain, &tape, options(archive));
         node.run_to(30).unwrap();
         archive_up_to(&mut node, 0);
@@ -243,18 +245,13 @@ fn an_empty_mount_point_never_becomes_the_archive_of_a_node_that_has_not_pruned(
     node.run_to(50).unwrap();
     archive_up_to(&mut node, 40);
     drop(node);
-    // Folders of release 0.2.0 do not say where their archive was.
-    let mut older = tape.image();
-    older.remove("archive-location");
-    for tape in [tape, Tape::of(older)] {
-        let mounted = std::mem::take(&mut *archive.objects.lock());
-        let mut node = Node::open_with(&chain, &tape, options(&archive));
-        assert!(node.archiver.as_mut().unwrap().archive_next(50).is_err());
-        assert!(archive.objects.lock().is_empty());
-        *archive.objects.lock() = mounted;
-        assert!(!run_to(&mut node, 90));
-        node.assert_whole();
-    }
+    let mounted = std::mem::take(&mut *archive.objects.lock());
+    let mut node = Node::open_with(&chain, &tape, options(&archive));
+    assert!(node.archiver.as_mut().unwrap().archive_next(50).is_err());
+    assert!(archive.objects.lock().is_empty());
+    *archive.objects.lock() = mounted;
+    assert!(!run_to(&mut node, 90));
+    node.assert_whole();
 }
 
 #[test]
