@@ -74,6 +74,7 @@ test("a twin whose edit was overtaken does not undo a revocation when it starts 
   const [first, twin] = firm.gateways;
   await firm.setUp([]);
   await edit(first.config, tableOf("no-desk"), "");
+  await appendFile(first.config, '\n[compliance]\ncustomer_daily_limits = { USD = "100" }\n');
   await trellis("gateway", "token", twin.config, "reports", "read");
   const logs = await inStall(async () => [await reloadInStall(first), await reload(twin, READ)]);
   const outcomes = await Promise.all(logs.map((said) => said(/reloaded gateway.toml|stay as they were/)));

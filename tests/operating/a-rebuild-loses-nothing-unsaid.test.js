@@ -41,7 +41,7 @@ async function openLateBooks(it) {
 }
 
 const rebuild = async (it, folder) => {
-  const { code, out, all } = await it.run(`gateway rebuild ${folder}/gateway.toml`, 60_000);
+  const { code, out, all } = await it.run(`gateway rebuild ${folder}/gateway.toml`);
   assert.equal(code, 0, all);
   return out.split("\n").filter(Boolean).map((line) => JSON.parse(line));
 };
@@ -102,7 +102,7 @@ test("after a restart of the network that gave up ledgers", async (t) => {
   });
 
   await t.test("books that cannot be filled again stay as they are", async () => {
-    assert.match((await it.run("gateway rebuild late/gateway.toml", 60_000)).all, /the books are as they were/);
+    assert.match((await it.run("gateway rebuild late/gateway.toml")).all, /the books are as they were/);
     assert.equal(execFileSync("sqlite3", [it.path("late/books.sqlite"), "SELECT id FROM posted_customers"]).toString(), "gus\n");
   });
 
