@@ -51,6 +51,13 @@ pub fn verdict(draft: &mut Draft, verdict: &Verdict) -> Decided {
     (verdict.by.iter()).try_for_each(|token| gate::check_token(draft, token))?;
     if let (Some(key), ReviewState::Allowed) = (review.key(), verdict.state) {
         draft.await_changes(&Subject::Setting(SettingName::Policy))?;
+        let payout = key
+            .payout_row()
+            .and_then(|it| draft.books.tables.payouts.get(&it.payout));
+        stop_if(
+            verdict.by.is_some() && payout.is_some_and(|it| it.is_cancelled),
+            Decision::Stopped,
+        )?;
         match &verdict.by {
             Some(token) => stop_if(*token == key.token, Decision::OwnOrder)?,
             None if draft.books.tables.is_approved_row(key) => {}

@@ -12,11 +12,11 @@ use super::state::Api;
 use crate::clock::timestamp;
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{Day, Status, name_of};
-use crate::typed::{is_direction_control, phone_number, trimmed};
+use crate::typed::{is_direction_control, trimmed};
 
 const POLICY: &str = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; frame-ancestors 'none'";
 
-/// The fields of searches that can name a person.
+/// The fields of searches that can name a person. They keep their spaces, since one may stand for a plus sign.
 const PERSONS: [&str; 5] = ["customer", "from", "to", "phone", "search"];
 
 /// The pages that report on one day.
@@ -284,13 +284,13 @@ fn filled_fields(uri: &Uri) -> impl Iterator<Item = &str> {
 pub fn filled<T: DeserializeOwned>(uri: &Uri) -> Result<T, ApiError> {
     let mut query = form_urlencoded::Serializer::for_suffix(String::from("/?"), 2);
     for (name, value) in form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()) {
-        // A plus sign that is not escaped arrives as a space.
-        let may_be_phone = PERSONS.contains(&&*name)
-            && value.starts_with(' ')
-            && phone_number(&format!("+{value}")).is_some();
-        match trimmed(&value) {
-            "" => {}
-            text => _ = query.append_pair(&name, if may_be_phone { &value } else { text }),
+        let text = if PERSONS.contains(&&*name) {
+            &value
+        } else {
+            trimmed(&value)
+        };
+        if !trimmed(text).is_empty() {
+            query.append_pair(&name, text);
         }
     }
     let query = query.finish();

@@ -129,9 +129,9 @@ fn summary(it: &Payout) -> Markup {
             progress aria-label="Rows that have ended" max=(it.rows.total) value=(it.rows.paid + it.rows.failed + it.rows.cancelled) {}
         }
         @if let Some(cause) = it.pause_cause.and_then(explain).filter(|_| !has_ended) { p { strong { (cause) } } }
-        @for delay in &it.delays { p { "The rows for " (delay.firm) " are being sent again, after " code { (name_of(delay.code)) } "." } }
         @if it.details_erased { p { strong { "Its rows were erased with the payer's personal details." } } }
         @else if it.details_lost { p { strong { "These books have lost its rows." } " They come back when the back end sends the same request again." } }
+        @for delay in &it.delays { p { "The rows for " (delay.firm) @if delay.exchange { " that need a desk" } " are not getting through, because of " code { (name_of(delay.code)) } "." } }
         p {
             "The token " (it.ordered_by) " ordered it at " (time(it.created_ms)) " UTC, with the key " code { (it.idempotency_key) } "."
             @if let Some(token) = &it.approved_by { " The token " (token) " approved it." }

@@ -18,6 +18,8 @@ use crate::model::{self, PayoutCounts, PayoutDelay, PayoutPage, name_of};
 
 /// A lease that has not been renewed for this long is free.
 const LEASE_MS: u64 = 3_000;
+/// How long a payout with a delay keeps its place, if others wait for one.
+const TURN_MS: u64 = 30_000;
 
 impl Stored for Payout {
     const TABLE: &str = "posted_payouts";
@@ -142,10 +144,11 @@ impl Books {
         Ok(answers.into_iter().map(with_message).collect())
     }
 
-    /// The oldest of those that a gateway has work to do for.
+    /// Those that a gateway has work to do for. The oldest with no delay come first, and then those that have waited longest for a turn.
     pub async fn busy_payouts(&self, most: u64) -> Result<Vec<Payout>> {
         let sql = &format!(
-            "SELECT body FROM posted_payouts WHERE is_busy = 1 AND {NOT_REBUILDING} ORDER BY created_ms LIMIT $1"
+            "SELECT body FROM posted_payouts LEFT JOIN payout_leases AS delayed ON delayed.id = posted_payouts.id AND delays <> '[]'
+             WHERE is_busy = 1 AND {NOT_REBUILDING} ORDER BY COALESCE(renewed_ms / {TURN_MS}, 0), renewed_ms DESC, created_ms LIMIT $1"
         );
         let bodies: Vec<(String,)> = self
             .database

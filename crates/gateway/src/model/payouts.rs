@@ -83,7 +83,12 @@ pub struct PayoutCounts {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct PayoutDelay {
     pub firm: String,
+    /// `unauthorized` means that the firm turns this gateway away.
     pub code: ErrorCode,
+    /// Present only for the rows that need a desk, which may then be the cause.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    pub exchange: bool,
 }
 
 #[derive(Debug, Serialize, ToSchema)]

@@ -27,7 +27,10 @@ impl Orders {
         let find = || self.books.review_row(id);
         let row = self.books.find_in_the_present(find).await?;
         let decision = self.give_verdict(&row, state, Some(token), note).await?;
-        if !matches!(decision, Decision::Done | Decision::Overtaken) {
+        if decision == Decision::Stopped {
+            return Err(ErrorCode::AlreadyDecided
+                .because("that row's payout has been cancelled, so it can only be refused"));
+        } else if !matches!(decision, Decision::Done | Decision::Overtaken) {
             return Err(unrecorded(decision));
         }
         let review = self.books.review(id).await?;

@@ -128,6 +128,10 @@ impl Partners {
         Ok((link.greeting().await?.account).address(&self.books.network(), firm))
     }
 
+    pub fn is_turned_away_by(&self, firm: &str) -> bool {
+        (self.firms.get(firm)).is_some_and(|it| it.link.is_turned_away())
+    }
+
     /// To be held while a remittance that needs `firm` is under way (a bulkhead).
     pub fn place_at(&self, firm: &str) -> Reply<OwnedSemaphorePermit> {
         let place = self.partner(firm)?.remittances.clone().try_acquire_owned();

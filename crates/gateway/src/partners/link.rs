@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -57,6 +57,8 @@ pub struct Link {
     urls: Vec<String>,
     /// The URL that is tried first, until it fails or is slow.
     favourite: AtomicUsize,
+    /// At the last attempt, all its URLs said that this gateway is unauthorized. Nobody has signed that.
+    is_turned_away: AtomicBool,
     greeted: Mutex<Option<Greeted>>,
     /// Held while it is asked for its greeting, so that a thousand remittances ask once.
     greeting: tokio::sync::Mutex<()>,
@@ -90,6 +92,7 @@ impl Link {
             firm: firm.into(),
             urls: urls.iter().map(with_path).collect(),
             favourite: AtomicUsize::new(0),
+            is_turned_away: AtomicBool::new(false),
             greeted: Mutex::default(),
             greeting: tokio::sync::Mutex::default(),
             answered: Mutex::default(),
@@ -98,6 +101,10 @@ impl Link {
             http,
             books,
         }
+    }
+
+    pub fn is_turned_away(&self) -> bool {
+        self.is_turned_away.load(Ordering::Relaxed)
     }
 
     /// It is used no longer than its certificate holds, so revoking a stolen gateway also ends its reading.
@@ -193,7 +200,7 @@ impl Link {
         holding: Duration,
     ) -> Reply<(T, Certificate)> {
         let first = self.favourite.load(Ordering::Relaxed);
-        let mut trouble = "it has no URL".to_owned();
+        let (mut trouble, mut is_turned_away) = ("it has no URL".to_owned(), true);
         for place in (first..self.urls.len()).chain(0..first) {
             // Two URLs may lead to one gateway, which takes each envelope once.
             let envelope = (self.identity).seal(Context::RequestTo(&self.firm), message, now_ms());
@@ -207,8 +214,12 @@ impl Link {
                 Ok(outcome) => outcome,
                 Err(_) => posted.await,
             };
+            is_turned_away &= matches!(&outcome, Err(NoReply::TurnedAway(it)) if it.code == ErrorCode::Unauthorized);
             trouble = match outcome {
-                Ok((Ok(reply), certificate)) => return Ok((reply, certificate)),
+                Ok((Ok(reply), certificate)) => {
+                    self.is_turned_away.store(false, Ordering::Relaxed);
+                    return Ok((reply, certificate));
+                }
                 Ok((Err(error), _)) => {
                     if error.code == ErrorCode::BadRequest {
                         self.forget_greeting();
@@ -218,6 +229,7 @@ impl Link {
                 Err(error) => error.to_string(),
             };
         }
+        self.is_turned_away.store(is_turned_away, Ordering::Relaxed);
         Err(unavailable(&self.firm, &trouble))
     }
 

@@ -1,10 +1,20 @@
-//! Amounts in a file that can be read in two ways, of which one pays a wrong sum.
+//! What is well formed, and yet must order no new payout, such as an amount that can be read in two ways.
 
+use crate::error::ApiError;
+use crate::model::PayoutTerms;
 use crate::sheet::Row;
 use crate::typed::{THOUSANDS_DIGITS, doubt_point};
 
 /// People write these even for an asset that has none.
 const CENT_DIGITS: u8 = 2;
+/// The gateway gives an originator a pseudonym of this length as its account number.
+const PSEUDONYM_DIGITS: usize = 32;
+
+/// Why a payee's firm would turn down every row.
+pub fn of_terms(terms: &PayoutTerms) -> Option<ApiError> {
+    let as_sent = (terms.originator.clone()?).with_account(&"0".repeat(PSEUDONYM_DIGITS));
+    as_sent.check_as_originator().err()
+}
 
 /// Why the cell at `place` may not be the amount that it seems. Its asset has that many `decimals`.
 pub fn of_amount(row: &Row, place: usize, decimals: u8, file_has_commas: bool) -> Option<String> {

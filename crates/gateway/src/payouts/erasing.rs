@@ -1,5 +1,7 @@
 //! Erasing a customer who has payouts. Their rows are its personal details, and each row that is sent would describe it anew.
 
+use std::sync::Arc;
+
 use trellis_books::Credential;
 use trellis_books::records::PayoutAction;
 
@@ -10,7 +12,7 @@ use crate::model::check_id;
 
 impl Payouts {
     /// Cancels the customer's payouts that have not ended, and erases it.
-    pub async fn erase_payer(&self, token: &Credential, customer: &str) -> Reply<()> {
+    pub async fn erase_payer(self: &Arc<Self>, token: &Credential, customer: &str) -> Reply<()> {
         check_id(customer)?;
         self.cancel_all(token, customer).await?;
         let erased = self.orders.erase(token, customer).await;
@@ -18,7 +20,7 @@ impl Payouts {
         self.cancel_all(token, customer).await.and(erased)
     }
 
-    async fn cancel_all(&self, token: &Credential, customer: &str) -> Reply<()> {
+    async fn cancel_all(self: &Arc<Self>, token: &Credential, customer: &str) -> Reply<()> {
         for status in [AwaitingApproval, Running, Pausing, Paused] {
             let first = || self.books.payouts(Some(customer), Some(status), None, 1);
             while let Some(payout) = first().await?.payouts.pop() {

@@ -1,16 +1,17 @@
-//! The rows of one payout for one firm. Each firm has a lane of its own, so one that is slow or down holds up no other's rows.
+//! The rows of one payout for one firm, with exchange or without. Each such group has a lane of its own, so a firm or a desk that
+//! is slow or down holds up only the rows that need it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use trellis_books::records::{PauseCause, PayoutAction, RowKey};
 use trellis_books::rows::{PART_ROWS, Payout, PayoutPart, PayoutStatus, RowStage};
 
 use super::Payouts;
+use super::delays::{Delays, Way};
 use super::file::Manifest;
 use super::row::{Sender, Sent};
 use super::window::Window;
@@ -23,6 +24,8 @@ const PAUSE: Duration = Duration::from_millis(250);
 const MOST_UNDECIDED: u32 = 64;
 /// It then waits a quarter as long as the trouble has lasted, up to this.
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// A payout pauses once all its rows have needed a person for this long. A partner that is being set up may turn them away briefly.
+const STUCK_TIME: Duration = Duration::from_secs(20);
 
 /// What the lanes of one payout share. It ends when the payout gets another version.
 pub struct Job {
@@ -30,13 +33,14 @@ pub struct Job {
     pub payout: Payout,
     pub manifest: Manifest,
     pub sender: Sender,
-    /// By firm, what its rows last waited for.
-    pub delays: Arc<Mutex<BTreeMap<String, ErrorCode>>>,
+    pub delays: Arc<Delays>,
 }
 
-pub struct Lane {
+struct Lane {
     job: Arc<Job>,
-    firm: String,
+    way: Way,
+    /// Starts the lane for the same firm's rows with exchange. Most payouts have none, and need not be read twice.
+    sibling: Option<oneshot::Sender<()>>,
     window: Arc<Window>,
     under_way: JoinSet<Sent>,
     /// How many rows in a row have come to nothing, and since when.
@@ -44,11 +48,40 @@ pub struct Lane {
     halted: Option<PauseCause>,
 }
 
+/// Sends the rows for `firm` until the books have each as paid or failed.
+pub async fn lanes_to(job: Arc<Job>, firm: String, window: Arc<Window>) {
+    let lane = |exchange, sibling| {
+        Lane::new(
+            job.clone(),
+            Way {
+                firm: firm.clone(),
+                exchange,
+            },
+            sibling,
+            window.clone(),
+        )
+    };
+    let (start, started) = oneshot::channel();
+    let with_exchange = async {
+        if started.await.is_ok() {
+            lane(true, None).run().await;
+        }
+    };
+    tokio::join!(lane(false, Some(start)).run(), with_exchange);
+}
+
 impl Lane {
-    pub fn new(job: Arc<Job>, firm: String, window: Arc<Window>) -> Lane {
+    fn new(
+        job: Arc<Job>,
+        way: Way,
+        sibling: Option<oneshot::Sender<()>>,
+        window: Arc<Window>,
+    ) -> Lane {
+        job.delays.set(&way, None);
         Lane {
             job,
-            firm,
+            way,
+            sibling,
             window,
             under_way: JoinSet::new(),
             undecided: None,
@@ -57,7 +90,7 @@ impl Lane {
     }
 
     /// Goes over its rows again and again, until the books have each as paid or failed.
-    pub async fn run(mut self) {
+    async fn run(mut self) {
         let rows = self.job.payout.order.rows;
         // For each part, the rows that may be left. At first that is all, whichever firm they are for.
         let mut parts: Vec<Option<Vec<u32>>> = vec![None; rows.div_ceil(PART_ROWS) as usize];
@@ -73,14 +106,14 @@ impl Lane {
             }
             self.finish().await;
             if parts.iter().flatten().all(Vec::is_empty) {
-                self.job.delays.lock().remove(&self.firm);
+                self.job.delays.end(&self.way);
                 return;
             }
             sleep(self.pause()).await;
         }
     }
 
-    /// Sends those of the part's rows that are `left` and due. It takes out those that have ended, or are for another firm.
+    /// Sends those of the part's rows that are `left` and due. It takes out those that have ended, or are another lane's.
     async fn send_due(&mut self, part: u32, left: &mut Vec<u32>) -> Reply<()> {
         let (job, numbers) = (self.job.clone(), left.clone());
         let (books, payout) = (&job.payouts.books, job.payout.id());
@@ -102,7 +135,11 @@ impl Lane {
             let mut items = job.manifest.part(books, part).await?.ok_or_else(lost)?;
             open.retain(|&(row, it)| {
                 let item = std::mem::take(&mut items[PayoutPart::place_of(row).1]);
-                let is_ours = item.firm.as_deref().unwrap_or(books.firm()) == self.firm;
+                let is_for_firm = item.firm.as_deref().unwrap_or(books.firm()) == self.way.firm;
+                let is_ours = is_for_firm && item.payee_asset.is_some() == self.way.exchange;
+                if let Some(sibling) = self.sibling.take_if(|_| is_for_firm && !is_ours) {
+                    let _ = sibling.send(());
+                }
                 if is_ours && is_due(it.stage) {
                     due.push((
                         RowKey {
@@ -162,7 +199,11 @@ impl Lane {
         while let Some(sent) = self.under_way.join_next().await {
             self.note(sent.expect("no row panics"));
         }
-        if let Some(cause) = self.halted.take() {
+        let has_lasted = (self.undecided).is_some_and(|(_, since)| since.elapsed() > STUCK_TIME);
+        // The record has no cause for this, so the payout's delays give it.
+        let stuck =
+            (has_lasted && self.job.delays.all_need_a_person()).then_some(PauseCause::Requested);
+        if let Some(cause) = self.halted.take().or(stuck) {
             let Job {
                 payouts, payout, ..
             } = &*self.job;
@@ -183,11 +224,11 @@ impl Lane {
             Sent::Halted(cause) => self.halted = Some(cause),
             Sent::Undecided(code) => {
                 self.undecided.get_or_insert((0, Instant::now())).0 += 1;
-                self.job.delays.lock().insert(self.firm.clone(), code);
+                self.job.delays.set(&self.way, Some(code));
             }
             Sent::Paid | Sent::Unpaid => {
                 if self.undecided.take().is_some() {
-                    self.job.delays.lock().remove(&self.firm);
+                    self.job.delays.set(&self.way, None);
                 }
             }
         }

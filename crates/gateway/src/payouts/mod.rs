@@ -10,13 +10,16 @@
 //! | `file` | Keeps the rows, which are personal details |
 //! | `ordering`, `steering` | Order a payout, and approve, pause, resume, cancel or retry it |
 //! | `runner`, `lane`, `row` | Send the rows of the payouts that are running |
+//! | `delays`, `held` | Keep track of the rows that wait for a firm, and see to those that wait for a review |
 //! | `window` | Says how many rows may be under way without delaying other payments |
 //! | `results` | Lists the rows with what became of them |
 
 mod customers;
+mod delays;
 mod doubts;
 mod erasing;
 mod file;
+mod held;
 mod items;
 mod lane;
 mod ordering;
@@ -113,6 +116,9 @@ impl Payouts {
             .remove(0);
         if payout.is_busy() {
             shown.delays = self.books.payout_delays(payout.id()).await?;
+        } else if payout.status() == PayoutStatus::Paused {
+            shown.delays = self.books.payout_delays(payout.id()).await?;
+            shown.delays.retain(|it| delays::needs_a_person(it.code));
         }
         Ok(shown)
     }

@@ -42,8 +42,9 @@ impl Payouts {
             Some(payout) => self.put_back(&payout.order, file).await?,
         }
         let payout = self.answer(&key).await?;
-        self.show(payout.ok_or_else(|| unrecorded(Decision::Overtaken))?)
-            .await
+        let payout = payout.ok_or_else(|| unrecorded(Decision::Overtaken))?;
+        self.remind_reviews(&payout);
+        self.show(payout).await
     }
 
     /// What the posted books have under the key.

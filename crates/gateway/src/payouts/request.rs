@@ -183,7 +183,7 @@ impl<'a> Reading<'a> {
 
     /// `noun` is what the places of its faults count.
     fn end(mut self, noun: &str) -> Reply<File> {
-        self.file.doubt = summary(noun, &self.doubts);
+        self.file.doubt = summary(noun, &self.doubts).or(doubts::of_terms(&self.file.terms));
         if let Some(error) = summary(noun, &self.faults) {
             return Err(error);
         } else if self.file.rows == 0 {

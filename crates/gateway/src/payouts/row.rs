@@ -2,8 +2,10 @@
 
 use trellis_books::Credential;
 use trellis_books::records::{PauseCause, RowKey};
+use trellis_books::rows::Payout;
 
 use super::Payouts;
+use crate::config::Scope;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::ivms101::Person;
 use crate::model::{Payment, PaymentRequest, PayoutItem, PayoutTerms, RemittanceRequest};
@@ -15,6 +17,18 @@ pub struct Sender {
     pub token: Credential,
     /// With the payer's id for `from`.
     pub terms: PayoutTerms,
+}
+
+impl Sender {
+    pub fn of(payout: &Payout, terms: &PayoutTerms) -> Sender {
+        Sender {
+            token: Scope::Pay.held_by(&payout.order.key.token),
+            terms: PayoutTerms {
+                from: payout.order.payer.to_string(),
+                ..terms.clone()
+            },
+        }
+    }
 }
 
 pub enum Sent {
@@ -33,6 +47,7 @@ impl Payouts {
             key.to_string(),
             item.firm.is_none() && item.payee_asset.is_none(),
         );
+        let firm = item.firm.clone();
         let reply = match is_plain {
             true => Box::pin(self.pay(sender, &key, item)).await,
             false => self.remit(sender, &key, item).await,
@@ -47,6 +62,11 @@ impl Payouts {
                 ErrorCode::Blocked => Sent::Halted(PauseCause::Blocked),
                 ErrorCode::Frozen => Sent::Halted(PauseCause::Frozen),
                 ErrorCode::Unauthorized => Sent::Halted(PauseCause::TokenRevoked),
+                ErrorCode::PartnerUnavailable
+                    if firm.is_some_and(|it| self.remittances.is_turned_away_by(&it)) =>
+                {
+                    Sent::Undecided(ErrorCode::Unauthorized)
+                }
                 code => Sent::Undecided(code),
             },
         }

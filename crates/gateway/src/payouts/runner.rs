@@ -1,6 +1,6 @@
 //! Keeps a job going for each payout that has work. Any gateway may run any job, and running one twice is harmless.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -13,15 +13,15 @@ use trellis_books::records::PayoutAction;
 use trellis_books::rows::Payout;
 
 use super::Payouts;
+use super::delays::{Delays, Way};
 use super::file::Manifest;
-use super::lane::{Job, Lane};
+use super::lane::{Job, lanes_to};
 use super::row::Sender;
 use super::window::Window;
-use crate::config::Scope;
+use crate::books::Kept;
 use crate::error::{ErrorCode, Reply};
-use crate::model::{PayoutDelay, PayoutTerms};
 
-/// Later payouts wait until one of these has no more work.
+/// Beyond this, the payouts that have a delay take turns at the places that the others leave.
 const MOST_JOBS: u64 = 1_024;
 /// How often it looks for payouts that have changed, while any has work.
 const RECHECK: Duration = Duration::from_millis(50);
@@ -30,11 +30,10 @@ const RENEWAL: Duration = Duration::from_secs(1);
 
 /// By firm. All payouts share them, and one that no lane uses is forgotten.
 type Windows = Arc<Mutex<HashMap<String, Weak<Window>>>>;
-type Delays = Arc<Mutex<BTreeMap<String, ErrorCode>>>;
 
 struct Running {
     version: u32,
-    delays: Delays,
+    delays: Arc<Delays>,
     /// Dropping it ends the job.
     task: JoinSet<Reply<()>>,
 }
@@ -78,22 +77,31 @@ impl Payouts {
         self: Arc<Self>,
         payout: Payout,
         windows: Windows,
-        delays: Delays,
+        delays: Arc<Delays>,
     ) -> Reply<()> {
         if payout.is_stopping() {
             self.record(payout.id(), PayoutAction::Fence, None, None)
                 .await?;
         }
         let Some(manifest) = Manifest::load(&self.books, payout.order.details).await? else {
+            // As after a retry of a payout that had completed before its payer was erased.
+            if !payout.is_cancelled
+                && matches!(
+                    self.books.details(payout.order.details).await?,
+                    Kept::Erased { .. }
+                )
+            {
+                self.record(payout.id(), PayoutAction::Cancel, None, None)
+                    .await?;
+            }
+            let way = Way {
+                firm: self.books.firm().into(),
+                exchange: false,
+            };
+            delays.set(&way, Some(ErrorCode::TryLater));
             return Ok(());
         };
-        let sender = Sender {
-            token: Scope::Pay.held_by(&payout.order.key.token),
-            terms: PayoutTerms {
-                from: payout.order.payer.to_string(),
-                ..manifest.terms.clone()
-            },
-        };
+        let sender = Sender::of(&payout, &manifest.terms);
         let job = Arc::new(Job {
             payouts: self,
             payout,
@@ -108,7 +116,7 @@ impl Payouts {
                 .and_then(Weak::upgrade)
                 .unwrap_or_default();
             windows.insert(firm.clone(), Arc::downgrade(&window));
-            Lane::new(job.clone(), firm.clone(), window).run()
+            lanes_to(job.clone(), firm.clone(), window)
         });
         JoinSet::from_iter(lanes).join_all().await;
         Ok(())
@@ -122,14 +130,18 @@ impl Runner {
         books.check_ready().await?;
         self.payouts.policy.settled().await?;
         let busy = books.busy_payouts(MOST_JOBS).await?;
-        let seen = Vec::from_iter(busy.iter().map(|it| (it.id(), it.version)));
+        let mut seen = Vec::from_iter(busy.iter().map(|it| (it.id(), it.version)));
+        seen.sort();
         if seen == self.seen && self.renewed.elapsed() < RENEWAL {
             return Ok(());
         }
         let wanted = seen.iter().map(|(id, _)| {
             (
                 *id,
-                self.jobs.get(id).map(Running::delays).unwrap_or_default(),
+                self.jobs
+                    .get(id)
+                    .map(|it| it.delays.list())
+                    .unwrap_or_default(),
             )
         });
         let leased = books.lease_payouts(self.holder, wanted.collect()).await?;
@@ -146,7 +158,7 @@ impl Runner {
     }
 
     fn start(&self, payout: Payout) -> Running {
-        let (version, delays) = (payout.version, Delays::default());
+        let (version, delays) = (payout.version, Arc::<Delays>::default());
         let work = self
             .payouts
             .clone()
@@ -156,14 +168,5 @@ impl Runner {
             delays,
             task: JoinSet::from_iter([work]),
         }
-    }
-}
-
-impl Running {
-    fn delays(&self) -> Vec<PayoutDelay> {
-        let delays = self.delays.lock().clone().into_iter();
-        delays
-            .map(|(firm, code)| PayoutDelay { firm, code })
-            .collect()
     }
 }

@@ -1,5 +1,7 @@
 //! Approving, pausing, resuming, cancelling and retrying.
 
+use std::sync::Arc;
+
 use tokio::time::Instant;
 use trellis_books::records::{PayoutAction, Reason, Steering};
 use trellis_books::rows::{Payout, PayoutStatus};
@@ -14,7 +16,7 @@ use crate::orders::{PATIENCE, unrecorded};
 impl Payouts {
     /// With a `version`, it acts only on a payout that still has that. A pause or a cancellation is answered once no row can be paid.
     pub async fn steer(
-        &self,
+        self: &Arc<Self>,
         id: &str,
         token: &Credential,
         action: PayoutAction,
@@ -69,6 +71,11 @@ impl Payouts {
                     "no more rows begin, but some are still under way; send the same request again",
                 ));
             }
+        }
+        match action {
+            PayoutAction::Cancel => self.end_reviews(&payout, token).await?,
+            PayoutAction::Resume => self.remind_reviews(&payout),
+            _ => {}
         }
         self.show(payout).await
     }

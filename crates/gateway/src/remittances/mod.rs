@@ -102,6 +102,11 @@ impl Remittances {
     }
 
     /// For dealing with `firm`.
+    /// Whether `firm` last said that it does not deal with this gateway.
+    pub fn is_turned_away_by(&self, firm: &str) -> bool {
+        (self.counterparts.as_ref()).is_some_and(|it| it.partners.is_turned_away_by(firm))
+    }
+
     fn counterparts(&self, firm: &str) -> Reply<&Counterparts> {
         self.policy.link_to(firm, self.counterparts.as_ref())
     }
