@@ -53,6 +53,7 @@ mod error;
 mod expiry;
 pub mod firm_name;
 mod follower;
+mod giving_up;
 mod http;
 mod intake;
 mod ivms101;

@@ -13,6 +13,7 @@ use trellis_ledger::{Amendment, PublicKey};
 
 use crate::config::Config;
 use crate::error::{ErrorCode, Reply, SetupError};
+use crate::giving_up::PATIENCE;
 use crate::intake::grounds;
 use crate::model::{CustomerDetails, id_or_phone};
 use crate::office::Office;
@@ -21,9 +22,6 @@ use crate::rotation::Rotation;
 use crate::service::Engine;
 use crate::sweeper::OlderOutputs;
 
-/// A command gives up if the books get no ledger for this long, beyond the network's own gap between ledgers.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(20);
 
 pub struct Operator {
@@ -31,21 +29,6 @@ pub struct Operator {
     pub(crate) engine: Engine,
     older: OlderOutputs,
     pub office: Office,
-}
-
-/// Tries again for a while, if the failure is one that may pass.
-pub(crate) async fn persist<T>(
-    attempt: impl AsyncFn() -> Result<T, SetupError>,
-) -> Result<T, SetupError> {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        match attempt().await {
-            Err(error) if error.may_retry() && Instant::now() < deadline => {
-                sleep(PAUSE_AFTER_FAILURE).await
-            }
-            outcome => return outcome,
-        }
-    }
 }
 
 impl Operator {

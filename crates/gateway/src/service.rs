@@ -22,11 +22,11 @@ use crate::config::{Config, read_file};
 use crate::database::{Database, DatabaseError};
 use crate::expiry::end_expired;
 use crate::follower::Follower;
+use crate::giving_up::PATIENCE;
 use crate::http::Port;
 use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::office::Office;
-use crate::operator::PATIENCE;
 use crate::orders::Orders;
 use crate::partner_api::{Authorizer, Desk, Issuer, PartnerServer, Payees};
 use crate::partners::{Identity, Partners};
@@ -126,7 +126,7 @@ pub async fn catch_up(config: &Config) -> Result<(), SetupError> {
             .survey()
             .await
     };
-    let newest = crate::operator::persist(survey).await?.header;
+    let newest = crate::giving_up::persist(survey).await?.header;
     // By its time, since books on a chain that was given up may have more ledgers than the network.
     let has_it =
         |head: &Head| head.stage == Stage::Live && head.close_time_ms >= newest.close_time_ms;

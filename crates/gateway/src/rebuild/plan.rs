@@ -12,7 +12,7 @@ use crate::account::{self, BaseWriter, Beginning, Network, Survey};
 use crate::books::{Books, Opening};
 use crate::config::Config;
 use crate::follower::Ledgers;
-use crate::operator::{PATIENCE, persist};
+use crate::giving_up::{PATIENCE, persist};
 
 pub struct Plan {
     pub opening: Opening,

@@ -12,8 +12,8 @@ use trellis_books::{Authority, Change, Request};
 
 use crate::SetupError;
 use crate::books::tables::Stored;
+use crate::giving_up::PATIENCE;
 use crate::intake::grounds;
-use crate::operator::PATIENCE;
 use crate::service::Engine;
 
 const ASKED_AT_ONCE: usize = 1_000;
