@@ -6,8 +6,8 @@
 
 **Cause.** The field was written once, at the payment.
 
-**Fix.** Reads and lists look the review up, and leave it out once it has allowed the money. Webhooks keep it, so that their bodies never change.
+**Fix.** Reads and lists look the review up, and have `payment.locked` unless it has allowed the money. Webhooks lack that, so that their bodies never change. Our first mend cleared `review` instead, which changed what 0.2.0 had answered, and the test of its saved books caught that.
 
 **Cost.** One more read for each page of requests or holds.
 
-**Test.** `tests/gateway/slow_partners.test.js`: "a paid request names its review only until that has allowed the money".
+**Test.** `tests/gateway/slow_partners.test.js`: "a paid request is locked until its review has allowed the money".

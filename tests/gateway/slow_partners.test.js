@@ -96,7 +96,7 @@ test("an exchange is paid although the payee's firm screens for longer than the 
   assert.equal(outcome(await north.settle("/v1/remittances", EXCHANGE, { isGivenUp: () => ++tries > 5 })), "confirmed");
 });
 
-test("a paid request names its review only until that has allowed the money", async (t) => {
+test("a paid request is locked until its review has allowed the money", async (t) => {
   t.mock.method(east.receiver, "screen", ({ type }) => ({ verdict: type === "credit.proposed" ? "hold" : "allow" }));
   for (const allow of [true, false]) {
     const { id, qr } = await east.settle("/v1/payment-requests", { to: "bea", amount: "1", asset: "USD" });
@@ -104,7 +104,7 @@ test("a paid request names its review only until that has allowed the money", as
     const { review } = (await east.receiver.expect("payment_request.paid", (it) => it.id === id)).payment;
     await east.call("PUT", `/v1/reviews/${review}/decision`, { allow });
     const shown = [await east.call("GET", `/v1/payment-requests/${id}`), (await east.call("GET", "/v1/payment-requests")).payment_requests[0]];
-    assert.deepEqual(shown.map((it) => it.payment.review), Array(2).fill(allow ? null : review));
+    assert.deepEqual(shown.map((it) => it.payment.locked ?? false), [!allow, !allow]);
   }
 });
 

@@ -93,7 +93,7 @@ pub async fn get_payment_request(
     caller.needs(Scope::Read)?;
     let id = IntentKind::Request.read(&id)?;
     let row = api.books.intent(IntentKind::Request, id).await?;
-    Ok(Json(api.books.show_request(&row)))
+    Ok(Json(api.books.request_now(&row).await?))
 }
 
 /// Cancel a payment request
@@ -193,7 +193,7 @@ pub async fn get_hold(api: Shared, caller: Caller, InPath(id): InPath<String>) -
     caller.needs(Scope::Read)?;
     let id = IntentKind::Hold.read(&id)?;
     let row = api.books.intent(IntentKind::Hold, id).await?;
-    Ok(Json(api.books.show_hold(&row)))
+    Ok(Json(api.books.hold_now(&row).await?))
 }
 
 /// Pay all or part of a hold, and release the rest

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::time::timeout;
 use trellis_books::records::{Reason, ReviewState};
 use trellis_books::rows::{Incoming, Intended, IntentState};
-use trellis_books::{AUTHORIZATION_MS, Id, Tables, Text};
+use trellis_books::{AUTHORIZATION_MS, Id, Text};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Books;
@@ -77,16 +78,6 @@ fn kind_of(row: &Intended) -> IntentKind {
     }
 }
 
-/// Without the review of its payment, once that has allowed it.
-fn as_it_stands(mut row: Intended, tables: &mut Tables) -> Intended {
-    if let IntentState::Paid(payment) = &mut row.state {
-        (payment.review).take_if(|id| {
-            (tables.reviews.get(id)).is_some_and(|it| it.state == ReviewState::Allowed)
-        });
-    }
-    row
-}
-
 /// What its state is called, for either kind.
 fn statuses(row: &Intended) -> (RequestToPayStatus, HoldStatus) {
     match row.state {
@@ -129,10 +120,7 @@ impl Stored for Intended {
 impl Books {
     pub async fn intent(&self, kind: IntentKind, id: Id) -> Reply<Intended> {
         let find = || async {
-            let found = self.look(move |rows| {
-                let row = rows.tables.intents.get(&id)?.clone();
-                Some(as_it_stands(row, &mut rows.tables))
-            });
+            let found = self.look(move |rows| rows.tables.intents.get(&id).cloned());
             (found.await?.filter(|it| kind_of(it) == kind)).ok_or_else(|| kind.unknown())
         };
         self.find_in_the_present(find).await
@@ -205,8 +193,10 @@ impl Books {
         conditions.add_any("reference = ?", filter.reference.as_ref().map(hex::encode));
         conditions.add_any("status = ?", filter.status.map(name_of));
         conditions.add_days("created_ms", filter.first_day, filter.last_day)?;
-        let (rows, next) = self.page_of_intents(conditions, cursor, limit).await?;
-        let payment_requests = rows.iter().map(|it| self.show_request(it)).collect();
+        let (rows, next) = self
+            .page_of(conditions, "created_ms", cursor, limit)
+            .await?;
+        let payment_requests = try_join_all(rows.iter().map(|it| self.request_now(it))).await?;
         Ok(RequestToPayPage {
             payment_requests,
             next,
@@ -226,26 +216,41 @@ impl Books {
         conditions.add_any("reference = ?", filter.reference.as_ref().map(hex::encode));
         conditions.add_any("status = ?", filter.status.map(name_of));
         conditions.add_days("created_ms", filter.first_day, filter.last_day)?;
-        let (rows, next) = self.page_of_intents(conditions, cursor, limit).await?;
-        let holds = rows.iter().map(|it| self.show_hold(it)).collect();
+        let (rows, next) = self
+            .page_of(conditions, "created_ms", cursor, limit)
+            .await?;
+        let holds = try_join_all(rows.iter().map(|it| self.hold_now(it))).await?;
         Ok(HoldPage { holds, next })
     }
 
-    async fn page_of_intents(
-        &self,
-        conditions: Conditions,
-        cursor: Option<&str>,
-        limit: usize,
-    ) -> Reply<(Vec<Intended>, Option<String>)> {
-        let (page, next) =
-            (self.page_of::<Intended>(conditions, "created_ms", cursor, limit)).await?;
-        let page = self.look(move |rows| {
-            Vec::from_iter(
-                page.iter()
-                    .map(|it| as_it_stands(it.clone(), &mut rows.tables)),
-            )
-        });
-        Ok((page.await?, next))
+    /// With what has become of its payment's review, which a webhook leaves out.
+    pub async fn request_now(&self, row: &Intended) -> Reply<RequestToPay> {
+        let payment = self.paid_by_now(row).await?;
+        Ok(RequestToPay {
+            payment,
+            ..self.show_request(row)
+        })
+    }
+
+    pub async fn hold_now(&self, row: &Intended) -> Reply<Hold> {
+        let payment = self.paid_by_now(row).await?;
+        Ok(Hold {
+            payment,
+            ..self.show_hold(row)
+        })
+    }
+
+    async fn paid_by_now(&self, row: &Intended) -> Reply<Option<PaidBy>> {
+        let mut payment = self.paid_by(row);
+        if let Some(PaidBy {
+            review: Some(review),
+            locked,
+            ..
+        }) = &mut payment
+        {
+            *locked = self.review_row(review).await?.state != ReviewState::Allowed;
+        }
+        Ok(payment)
     }
 
     pub fn show_request(&self, row: &Intended) -> RequestToPay {
@@ -300,6 +305,7 @@ impl Books {
             amount: self.assets().format(row.intent.money.asset, it.amount),
             ledger: it.ledger,
             review: it.review.as_ref().map(Text::to_string),
+            locked: false,
         })
     }
 

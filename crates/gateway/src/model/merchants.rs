@@ -68,9 +68,12 @@ pub struct PaidBy {
     pub firm: Option<String>,
     pub amount: String,
     pub ledger: u64,
-    /// The review that keeps the payee from spending the money. It is null once that has allowed it, except in a webhook, which tells
-    /// how things stood at the payment.
+    /// If this is not null, the payee cannot spend the money unless that review has been allowed.
     pub review: Option<String>,
+    /// Present only while that review waits, or once it has refused the money. A webhook never has it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    pub locked: bool,
 }
 
 /// What a payer is shown of a payment request.

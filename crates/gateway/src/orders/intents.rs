@@ -47,7 +47,7 @@ impl Orders {
             .await?;
         let answered = asked.answer.ok_or_else(|| unrecorded(asked.decision))?;
         let row = self.made_by(&it, answered, IntentKind::Request).await?;
-        Ok(self.books.show_request(&row))
+        self.books.request_now(&row).await
     }
 
     pub async fn hold(&self, token: &Credential, key: &str, request: &NewHold) -> Reply<Hold> {
@@ -74,7 +74,7 @@ impl Orders {
         };
         let answered = answered.expect("a hold is never just cleared");
         let row = self.made_by(&it, answered, IntentKind::Hold).await?;
-        Ok(self.books.show_hold(&row))
+        self.books.hold_now(&row).await
     }
 
     pub async fn capture(
