@@ -13,6 +13,11 @@ const paymentTo = (to) => ({ from: "ann", to, amount: "1", asset: "USD" });
 const payouts = {};
 let site, firm;
 
+async function reload(gateway) {
+  await gateway.signal("SIGHUP");
+  await eventually("it has reloaded", async () => (await readFile(gateway.log, "utf8")).includes("reloaded gateway.toml"));
+}
+
 before(async () => {
   site = await Site.open();
   firm = new Firm(site, await startNetwork(site), "north", sqliteFile(site, "north"), { screens: true });
@@ -35,8 +40,7 @@ before(async () => {
   const settings = await readFile(firm.config, "utf8");
   await writeFile(firm.config, settings.replace(/\[\[token]]\nname = "(deleted|replaced)"\n.*\n.*\n/g, "").replace(/(name = "narrowed"\n.*\n).*/, '$1scopes = ["read"]'));
   await newToken("replaced");
-  await gateway.signal("SIGHUP");
-  await eventually("it has reloaded", async () => (await readFile(gateway.log, "utf8")).includes("reloaded gateway.toml"));
+  await reload(gateway);
   firm.receiver.screen = () => ({ verdict: "allow" });
 });
 after(() => site?.close());
@@ -70,4 +74,23 @@ for (const name of NAMES) {
 test("the payout of a token that was replaced can be resumed", async () => {
   await firm.call("POST", `${payouts.replaced}/resume`, {});
   await eventually("it is paid", async () => (await firm.balances("replaced")).USD === "2.00");
+});
+
+test("a funding that a replaced token has completed is not paid when its firm comes back", async () => {
+  const create = (name, remittances) => new Firm(site, firm.network, name, sqliteFile(site, name), { remittances });
+  const [south, issuer] = [create("south", 'treasury_customers = ["float"]'), create("east", 'reserve_customer = "reserve"')];
+  await Promise.all([south.setUp([issuer]), issuer.setUp([south])]);
+  await Promise.all([south.addCustomer("float", { name: "Float" }), issuer.addCustomer("reserve", { name: "Reserve" }, { USD: "100" })]);
+  await south.settle("/v1/treasury/orders", { kind: "funding", issuer: "east", customer: "float", amount: "70", asset: "USD", bank_reference: "SOUTH-1" });
+  const path = `/v1/treasury/orders/${(await issuer.receiver.expect("treasury_order.awaiting_issuer", () => true)).id}`;
+  await south.gateways[0].kill();
+  await issuer.send("POST", `${path}/complete`, { note: "By a thief" }, { token: issuer.tokensWithout.pay });
+  assert.equal((await issuer.call("GET", path)).status, "paying");
+
+  await writeFile(issuer.config, (await readFile(issuer.config, "utf8")).replace(/\[\[token]]\nname = "no-pay"\n.*\n.*\n/, ""));
+  await trellis("gateway", "token", issuer.config, "no-pay", "treasury");
+  await reload(issuer.gateways[0]);
+  south.gateways[0].start();
+  const { status } = await eventually("it has stopped paying", async () => ((it) => it.status !== "paying" && it)(await issuer.call("GET", path)));
+  assert.deepEqual([status, await issuer.balances("reserve")], ["awaiting_issuer", { USD: "100.00" }]);
 });

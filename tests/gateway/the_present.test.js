@@ -7,15 +7,16 @@ import { Firm } from "./firms.js";
 import { outcome, relayTo } from "./partner_firms.js";
 import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
 
-let site, network, link, firm;
+let site, network, link, firm, east;
 const pay = (asset) => firm.settle("/v1/payments", { from: "ann", to: "bob", amount: "1", asset });
 
 before(async () => {
   site = await Site.open();
   network = await startNetwork(site);
   link = await relayTo(site, network.nodes[0].api);
-  firm = new Firm(site, network, "north", sqliteFile(site, "north"), { nodes: [link.url] });
-  await firm.setUp([]);
+  firm = new Firm(site, network, "north", sqliteFile(site, "north"), { nodes: [link.url], remittances: 'desk_customer = "desk"' });
+  east = new Firm(site, network, "east", sqliteFile(site, "east"));
+  await Promise.all([firm.setUp([east]), east.setUp([firm])]);
   await Promise.all([firm.addCustomer("ann", {}, { KES: "10" }), firm.addCustomer("bob")]);
   assert.equal(outcome(await pay("KES")), "confirmed");
 });
@@ -69,4 +70,20 @@ test("a hold and the payment of a request keep their answers when the payer's nu
   await firm.addCustomer("dee", { phone: null });
   await firm.addCustomer("bob", { phone });
   assert.deepEqual(await sendBoth(), ["open", "confirmed"]);
+});
+
+test("a desk that lags by more than an offer lasts gives a freezable asset at a later offer", async () => {
+  await Promise.all([firm.addCustomer("desk", {}, { KES: "100" }), east.addCustomer("eve", { name: "Eve" }, { USD: "10" })]);
+  await firm.call("PUT", "/v1/rates/USD/KES", { rate: "2" });
+  const remittance = { from: "eve", firm: "north", desk: "north", to: "bob", amount: "1", asset: "USD", payee_asset: "KES" };
+  assert.equal(outcome(await east.settle("/v1/remittances", remittance)), "confirmed");
+  async function sendWhileDeaf() {
+    const release = link.hold();
+    const { body } = await east.send("POST", "/v1/remittances", remittance, { key: "late" }).finally(release);
+    const { ledger } = await east.call("GET", "/v1/status");
+    await eventually("the desk has caught up", async () => (await firm.call("GET", "/v1/status")).ledger >= ledger);
+    return outcome(body);
+  }
+  assert.notEqual(await sendWhileDeaf(), "confirmed");
+  await eventually("it is paid", async () => (await sendWhileDeaf()) === "confirmed");
 });

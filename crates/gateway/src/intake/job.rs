@@ -1,5 +1,8 @@
 //! A request, and the way back to whoever made it.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use trellis_books::rows::Answered;
 use trellis_books::{Asked, Decision};
@@ -18,6 +21,8 @@ pub struct Outcome {
 pub struct Asker {
     pub reply: oneshot::Sender<Result<Outcome, ApiError>>,
     pub transfers: Option<mpsc::UnboundedSender<Transfer>>,
+    /// Whether the transfer that it initiates or authorizes has been sent in any append.
+    pub has_left: Arc<AtomicBool>,
     pub _place: OwnedSemaphorePermit,
 }
 

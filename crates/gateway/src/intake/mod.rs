@@ -2,12 +2,13 @@
 
 mod fetching;
 mod job;
+mod late_trades;
 mod queue;
 mod writing;
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,6 +20,7 @@ use trellis_ledger::accounts::Transfer;
 
 pub use self::job::Outcome;
 use self::job::{Asker, Job};
+use self::late_trades::{Bargain, LateTrades};
 use self::writing::Writing;
 use crate::books::Books;
 use crate::error::{ApiError, ErrorCode};
@@ -42,6 +44,7 @@ pub struct Intake {
     books: Arc<Books>,
     jobs: mpsc::UnboundedSender<Job>,
     places: Arc<Semaphore>,
+    late_trades: Arc<LateTrades>,
     starved_at: Arc<Mutex<Option<Instant>>>,
 }
 
@@ -58,6 +61,7 @@ impl Intake {
             books: books.clone(),
             jobs,
             places: Semaphore::new(MAX_REQUESTS).into(),
+            late_trades: Arc::default(),
             starved_at: Arc::default(),
         };
         let (fetched, for_writer) = mpsc::unbounded_channel();
@@ -148,16 +152,18 @@ impl Intake {
         }
         let place = self.places.clone().try_acquire_owned();
         let _place = place.map_err(|_| try_later("the gateway is overloaded"))?;
-        let (reply, outcome) = oneshot::channel();
+        let ((reply, outcome), has_left) = (oneshot::channel(), Arc::<AtomicBool>::default());
         let is_change = matches!(request, Request::Change { .. });
+        let (bargain, mut grounds) = (Bargain::of(&request), grounds.clone());
+        let came =
+            (bargain.as_ref().and_then(|it| self.late_trades.take(it))).unwrap_or(grounds.came);
+        grounds.came = came;
         let _ = self.jobs.send((
-            Asked {
-                request,
-                grounds: grounds.clone(),
-            },
+            Asked { request, grounds },
             Asker {
                 reply,
                 transfers,
+                has_left: has_left.clone(),
                 _place,
             },
         ));
@@ -175,7 +181,12 @@ impl Intake {
         };
         match timeout_at(deadline, outcome).await {
             Ok(Ok(outcome)) => outcome,
-            _ => Err(undecided()),
+            _ => {
+                if let Some(bargain) = bargain.filter(|_| !has_left.load(Ordering::SeqCst)) {
+                    self.late_trades.keep(bargain, came);
+                }
+                Err(undecided())
+            }
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -381,6 +382,7 @@ impl Writing {
                     .and_then(|id| transfers.remove(&flight.step_of(id)?)),
             };
             if let Some((listener, transfer)) = asker.transfers.as_ref().zip(transfer) {
+                asker.has_left.store(true, Ordering::SeqCst);
                 let _ = listener.send(transfer);
             }
         }

@@ -9,15 +9,16 @@ use std::collections::BTreeSet;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 use trellis_books::records::{
-    PauseCause, PayoutAction, Policy, Reason, ReviewState, Steering, TreasuryOrder, TreasuryState,
-    Verdict,
+    Answer, PauseCause, PayoutAction, Policy, Reason, ReviewState, Status, Steering, TreasuryOrder,
+    TreasuryState, Verdict,
 };
+use trellis_books::rows::Answered;
 use trellis_books::{Authority, Decision, Request, Text};
 
 use crate::books::Books;
 use crate::error::{ErrorCode, Reply};
 use crate::http::REPLY_TIME;
-use crate::intake::{Intake, grounds};
+use crate::intake::{Intake, Outcome, grounds};
 
 const STOPS_AT_ONCE: usize = 1_024;
 const REPLACED: &str = "The token that ordered it has been replaced, so a person must decide it.";
@@ -58,8 +59,13 @@ pub async fn next_policy(
 
 async fn stop(intake: &Intake, request: Request) -> Reply<()> {
     let (own, deadline) = (grounds(Authority::Gateway), Instant::now() + REPLY_TIME);
-    match intake.ask(request, &own, deadline).await?.decision {
-        Decision::Done => Ok(()),
+    let Outcome { decision, answer } = intake.ask(request, &own, deadline).await?;
+    // An open transfer may be cancelled, which frees its key. And a treasury order pays again if its transfer expires.
+    let may_pay_again = |it: Answered| matches!(it.answer, Answer::Order(_, it) if !matches!(it.status, Status::Confirmed { .. }));
+    match decision {
+        Decision::Done if !answer.is_some_and(may_pay_again) => Ok(()),
+        // The payment of a treasury order has a review, which is stopped like any other.
+        Decision::KeyReused => Ok(()),
         _ => Err(ErrorCode::TryLater.because("a former token's work could not be stopped yet")),
     }
 }
@@ -75,13 +81,18 @@ async fn stops_of(books: &Books, names: &BTreeSet<&Text>) -> Reply<Vec<Request>>
         },
         version: None,
     }));
-    stops.extend(work.treasury_orders.iter().map(|it| Request::Treasury {
-        order: Box::new(TreasuryOrder {
-            problem: Some(Reason::Declined),
-            ..it.then(TreasuryState::Failed)
-        }),
-        by: None,
-    }));
+    for order in &work.treasury_orders {
+        stops.push(match &order.state {
+            TreasuryState::Paying { by, .. } => books.refusal_of_payment(order, by).await?,
+            _ => Request::Treasury {
+                order: Box::new(TreasuryOrder {
+                    problem: Some(Reason::Declined),
+                    ..order.then(TreasuryState::Failed)
+                }),
+                by: None,
+            },
+        });
+    }
     for review in work.reviews {
         stops.extend(match review.state {
             ReviewState::Screening => Some(Request::Verdict(Verdict {
