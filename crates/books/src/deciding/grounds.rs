@@ -12,7 +12,7 @@ use super::draft::{Decided, Draft, stop_if};
 use super::presence::Stamp;
 use super::request::{Decision, Request};
 use super::reserved::Subject;
-use crate::records::{Setting, SettingName};
+use crate::records::{Policy, Setting, SettingName};
 use crate::values::{Id, Text};
 
 #[derive(Clone, Debug)]
@@ -138,7 +138,11 @@ impl Credential {
         // A base has no tokens, and revokes none. They come when a gateway first records its file.
         let policy = draft.books.tables.policy();
         let policy = policy.filter(|it| !it.tokens.is_empty() || !it.files.is_empty());
-        let grant = policy.ok_or(Decision::Wait)?.tokens.get(&self.name);
+        self.check_against(policy.ok_or(Decision::Wait)?)
+    }
+
+    pub(super) fn check_against(&self, policy: &Policy) -> Decided {
+        let grant = policy.tokens.get(&self.name);
         let grant = (grant.filter(|it| self.secret.is_none_or(|secret| secret == it.hash)))
             .ok_or(Decision::Revoked)?;
         let is_granted = self.scopes.iter().all(|it| grant.scopes.contains(it));

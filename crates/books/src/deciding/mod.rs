@@ -114,7 +114,7 @@ impl Writer {
     /// Decides `requests` from one read of the books. That read is the append's basis, and it names just the appends
     /// whose reservations these decisions saw.
     pub fn decide(&mut self, books: &mut Books, requests: &[Asked]) -> Result<Written, RowsNeeded> {
-        self.blocks.forget_posted(books);
+        self.blocks.forget_ended(books);
         self.presence.note(&books.head, &self.flights);
         let key = books.head.account.as_ref().map(|it| it.key);
         let keys = self.keys.iter().find(|it| Some(it.view.signer) == key);
@@ -209,9 +209,9 @@ fn decide_all(
             }
         }
     };
-    decide_those(draft, |it| it.block().is_some());
+    decide_those(draft, |it| it.is_block());
     for block in owed.iter() {
-        let asked = block.request(draft).into();
+        let asked = block.asked(draft);
         decide(draft, &asked, proven);
     }
     decide_those(

@@ -1,7 +1,8 @@
 //! A block that waits for a ledger outlasts every earlier change of its customer's controls, and no later one.
 
-use trellis_books::records::Controls;
-use trellis_books::{Change, Decision, Request};
+use trellis_books::records::{Controls, Rules, Setting};
+use trellis_books::{Asked, Authority, Change, Credential, Decision, Grounds, Request, Stamp};
+use trellis_ledger::Hash;
 
 use crate::network::*;
 use crate::scene::*;
@@ -43,4 +44,34 @@ fn a_block_that_was_posted_and_lifted_does_not_come_back_at_a_copy_that_lagged()
     lagging.catch_up(&it.net).unwrap();
     assert!(lagging.decide(&[]).1.is_none());
     assert!(!lagging.writer.owes_blocks());
+}
+
+#[test]
+fn a_block_that_lagging_books_took_from_a_revoked_token_is_given_up() {
+    let with_secret = |secret| {
+        let mut setting = policy(Rules::default());
+        if let Setting::Policy(it) = &mut setting {
+            let grant = it.tokens.get_mut(&text("officer")).unwrap();
+            (grant.hash, grant.scopes) = (Hash([secret; 32]), vec![text("review")]);
+        }
+        setting
+    };
+    for (secret, is_recorded) in [(1, true), (2, false)] {
+        let mut it = Scene::new();
+        it.set(NORTH, with_secret(1));
+        let request = setting(&mut it, controls("ann", true, &[usd(999)]));
+        let mut lagging = it.at(NORTH).clone();
+        it.set(NORTH, with_secret(secret));
+        let token = Credential {
+            name: text("officer"),
+            secret: Some(Hash([1; 32])),
+            scopes: [].into(),
+        };
+        let grounds = Grounds::new(Authority::Token(token), Stamp::default());
+        let (_, stale) = lagging.decide_on_grounds(&[Asked { request, grounds }]);
+        it.net.close(stale.as_slice());
+        lagging.catch_up(&it.net).unwrap();
+        assert_eq!(lagging.decide(&[]).1.is_some(), is_recorded);
+        assert_eq!(lagging.writer.owes_blocks(), is_recorded);
+    }
 }

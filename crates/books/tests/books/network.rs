@@ -608,7 +608,7 @@ impl Gateway {
     }
 
     pub fn decide_on_grounds(&mut self, requests: &[Asked]) -> (Vec<Decision>, Option<Payment>) {
-        let blocks = requests.iter().filter_map(|it| it.request.block());
+        let blocks = requests.iter().filter_map(Asked::block);
         blocks.for_each(|it| self.writer.blocks.owe(it));
         if self.rehearses {
             let decide =

@@ -1,7 +1,7 @@
 //! The blocks that wait for a ledger. They are kept beside the appends in flight, so that they outlast the gateway that took
 //! them, and bind its twins too.
 //!
-//! A row loses its body once its block is posted. A row that is missing was lost in a restore, and is put back from memory.
+//! A row loses its body once its block is posted or given up. A row that is missing was lost in a restore, and is put back from memory.
 
 use trellis_books::{Block, OwedBlocks, Text};
 
@@ -54,7 +54,7 @@ pub async fn note_posted(session: &mut Session, listed: &[Block], owed: &OwedBlo
         if !owed.contains(block) {
             let sql = "UPDATE owed_blocks SET body = NULL WHERE id = $1";
             session
-                .execute(sql, vec![id_of(block).as_str().into()])
+                .execute(sql, vec![block.id().as_str().into()])
                 .await?;
         }
     }
@@ -78,11 +78,7 @@ async fn unposted(database: &Database) -> Result<Vec<Block>> {
 /// Returns whether it is still owed.
 async fn keep(session: &mut Session, block: &Block) -> Result<bool> {
     let sql = "INSERT INTO owed_blocks VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET body = owed_blocks.body RETURNING body";
-    let row = vec![id_of(block).as_str().into(), encode(block).as_str().into()];
+    let row = vec![block.id().as_str().into(), encode(block).as_str().into()];
     let (body,): (Option<String>,) = session.one(sql, row).await?;
     Ok(body.is_some())
-}
-
-fn id_of(block: &Block) -> String {
-    format!("{} {}", block.since, block.customer())
 }

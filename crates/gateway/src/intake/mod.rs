@@ -147,19 +147,23 @@ impl Intake {
         deadline: Instant,
         transfers: Option<mpsc::UnboundedSender<Transfer>>,
     ) -> Result<Outcome, ApiError> {
-        if let Some(block) = request.block() {
+        let mut asked = Asked {
+            request,
+            grounds: grounds.clone(),
+        };
+        if let Some(block) = asked.block() {
             self.books.owe_block(&block).await?;
         }
         let place = self.places.clone().try_acquire_owned();
         let _place = place.map_err(|_| try_later("the gateway is overloaded"))?;
         let ((reply, outcome), has_left) = (oneshot::channel(), Arc::<AtomicBool>::default());
-        let is_change = matches!(request, Request::Change { .. });
-        let (bargain, mut grounds) = (Bargain::of(&request), grounds.clone());
+        let is_change = matches!(asked.request, Request::Change { .. });
+        let bargain = Bargain::of(&asked.request);
         let came =
             (bargain.as_ref().and_then(|it| self.late_trades.take(it))).unwrap_or(grounds.came);
-        grounds.came = came;
+        asked.grounds.came = came;
         let _ = self.jobs.send((
-            Asked { request, grounds },
+            asked,
             Asker {
                 reply,
                 transfers,

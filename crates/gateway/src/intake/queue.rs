@@ -107,7 +107,7 @@ impl Queue {
 }
 
 fn is_block(job: &Job) -> bool {
-    job.0.request.block().is_some()
+    job.0.request.is_block()
 }
 
 fn is_wanted(job: &Job) -> bool {

@@ -72,7 +72,7 @@ async fn stop(intake: &Intake, request: Request) -> Reply<()> {
 
 /// What stops the work that was ordered under those names. No token has them, so there can be no more of it.
 async fn stops_of(books: &Books, names: &BTreeSet<&Text>) -> Reply<Vec<Request>> {
-    let work = books.open_work(|key| names.contains(&key.token)).await?;
+    let work = books.open_work(|name| names.contains(name)).await?;
     let mut stops = Vec::from_iter(work.payouts.iter().map(|it| Request::Steer {
         steering: Steering {
             payout: it.order.key.id,
