@@ -72,6 +72,8 @@ impl Batch {
         notices: Vec<Notice>,
         payments: Vec<u8>,
     ) -> Result<Batch, BatchError> {
+        // The author must apply just what its peers will decode. Where they can decode nothing, no ledger takes the batch.
+        let notices = borsh::from_slice(&encode(&notices)).unwrap_or(notices);
         let payments_hash = PAYMENTS.hash(&payments);
         let mut fields = Fields {
             lane: author.public(),

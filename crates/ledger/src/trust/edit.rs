@@ -229,13 +229,14 @@ impl SignedEdit {
     ) -> Result<BTreeSet<PublicKey>, EditError> {
         // One that came as JSON may be nested too deep for peers to decode, and would spoil the batch that carried it.
         let bytes = encode(&self.edit);
-        if bytes.len() > MAX_EDIT_BYTES
-            || Edit::try_from_slice(&bytes).is_err()
-            || self.edit.change.incoming_keys().len() > MAX_SIGNERS
-        {
+        if bytes.len() > MAX_EDIT_BYTES || self.edit.change.incoming_keys().len() > MAX_SIGNERS {
             return Err(EditError::TooLarge);
         }
-        // So would one that the protocol in force does not have.
+        if Edit::try_from_slice(&bytes).map_err(|_| EditError::TooLarge)? != self.edit {
+            // The signatures cover its bytes, so they are those of another edit.
+            return Err(EditError::OutOfRange);
+        }
+        // One that the protocol in force does not have would spoil its batch too.
         if self.edit.protocol() > rulebook.charter.protocol {
             return Err(RulebookError::NeedsProtocol(self.edit.protocol()).into());
         }

@@ -14,6 +14,8 @@ pub enum EditError {
         "the edit is over the limit of {MAX_EDIT_BYTES} bytes or {MAX_SIGNERS} new keys, or its groups are nested too deep; simplify it"
     )]
     TooLarge,
+    #[error("a number in the edit, such as an asset's decimals, is out of range; make it again")]
+    OutOfRange,
     #[error("the edit has expired; make it again")]
     Expired,
     #[error("firm {firm} has already used serial {latest}; make the edit again with a higher one")]

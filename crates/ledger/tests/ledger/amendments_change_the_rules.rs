@@ -416,3 +416,33 @@ fn a_reader_believes_only_a_rulebook_that_a_quorum_has_sealed() {
     unsealed.seals.truncate(4);
     assert!(!reader.believes(&misnamed) && !reader.believes(&unsealed));
 }
+
+/// Its bytes say 127 decimals, so peers would read another motion than the node that took it as JSON.
+fn motion_with_200_decimals(world: &World) -> SignedEdit {
+    let asset = AssetRules {
+        code: "EUR".into(),
+        decimals: 200,
+        freezable: false,
+        issuer: key_set(1, &["ann"]),
+    };
+    world.motion(
+        Amendment::AddAsset(asset),
+        &[&QUORUM[..], &["ann"]].concat(),
+    )
+}
+
+#[test]
+fn a_motion_that_differs_from_its_own_bytes_is_refused() {
+    let world = World::new();
+    let refusal = check(&world, &motion_with_200_decimals(&world)).unwrap_err();
+    assert!(refusal.to_string().contains("out of range"), "{refusal}");
+}
+
+#[test]
+fn a_batchs_author_holds_the_notices_that_its_peers_decode() {
+    let world = World::new();
+    let notice = Notice::Edit(Box::new(motion_with_200_decimals(&world)));
+    let ours = Batch::sign(&world.network, &key("north-1"), 1, vec![notice], Vec::new()).unwrap();
+    let theirs: Batch = borsh::from_slice(&encode(&ours)).unwrap();
+    assert_eq!(ours.notices(), theirs.notices());
+}
