@@ -24,4 +24,4 @@ votes in a `Certificate` or `Commits` message was in the journal. After the mend
 the real threads are left to the tests with real processes. The mark shares the journal's disk. And a sync on the replica's own thread ends within 5 s, even on a disk that hangs.
 
 **What was seen and left.** A torn write can keep a ledger and lose the one before it. The node may then vote in that later slot again, and afterwards replay its own copy. The value is fixed as long as
-another honest node was in the quorum that accepted it. If this node was the only one, it could accept one value and apply another. That was possible before too, within one turn. It was not staged.
+another honest node was in the quorum that accepted it. If this node was the only one, it could accept one value and apply another. That was possible before too, within one turn. It was staged and mended later, as [bug 860](bug-860-a-stranded-ledger-contradicts-a-vote.md).

@@ -113,6 +113,11 @@ impl Ledger {
         }
     }
 
+    /// Its encoded length. Results can be many times as long as batches, so every bound on ledgers counts this.
+    pub fn size(&self) -> usize {
+        borsh::object_length(self).expect("a ledger in memory has a length")
+    }
+
     fn taken_hashes(&self) -> impl Iterator<Item = Hash> {
         let entries = self.proposal.manifest.iter().enumerate();
         entries

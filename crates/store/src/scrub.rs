@@ -1,6 +1,6 @@
 //! Looking for damage before anyone needs the data, while peers are still likely to hold it.
 
-use trellis_ledger::{Batch, Domain};
+use trellis_ledger::Domain;
 use trellis_replica::{History, StorageError};
 
 use crate::Name;
@@ -54,11 +54,7 @@ impl Scrub {
                 && shared.pruned_volume(self.ledger).is_none()
             {
                 let ledger = shared.ledger(self.ledger)?;
-                bytes += ledger
-                    .iter()
-                    .flat_map(|ledger| &ledger.batches)
-                    .map(Batch::size)
-                    .sum::<usize>() as u64;
+                bytes += ledger.iter().map(|ledger| ledger.size()).sum::<usize>() as u64;
             }
             if bytes >= shared.options.checkpoint_bytes / SHARE {
                 break;

@@ -130,7 +130,7 @@ impl<T: BorshSerialize + BorshDeserialize> Table<T> {
         let file = last.map_or_else(|| self.files.open_or_create(name), Ok)?;
         let file = writing.last.insert(file);
         if self.read(file, number)?.is_none_or(|held| replaces(&held)) {
-            file.write(self.offset(number), &bytes)?;
+            file.write_over_damage(self.offset(number), &bytes)?;
         }
         Ok(())
     }

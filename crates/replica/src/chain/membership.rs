@@ -180,9 +180,10 @@ impl Membership {
             .is_some_and(|node| self.colleagues.contains(node))
     }
 
-    /// Whether we put the payments and edits that `key` hands us into our lane.
-    pub fn packs_for(&self, key: &PublicKey) -> bool {
-        self.is_validator() && self.is_colleague(key)
+    /// Whether we put the edits that `key` hands us into our lane. Another firm's watcher may have no validator left.
+    pub fn carries_edits_for(&self, key: &PublicKey) -> bool {
+        let is_watcher = self.roster.id(key).is_some() && self.roster.validator(key).is_none();
+        self.is_validator() && (is_watcher || self.is_colleague(key))
     }
 
     /// A node's name, or its key if it is not in the map.

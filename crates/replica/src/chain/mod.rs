@@ -156,7 +156,7 @@ impl Chain {
     }
 
     fn keep(&mut self, ledger: Arc<Ledger>) {
-        let bytes = ledger.batches.iter().map(Batch::size).sum();
+        let bytes = ledger.size();
         self.last_ledgers.push_front((ledger, bytes));
         let (most, mut later_bytes) = ((LAST_WINDOWS * self.state.window()) as usize, 0);
         self.last_ledgers.truncate(most);

@@ -4,3 +4,4 @@ pub(crate) mod bodies;
 pub(crate) mod commits;
 pub(crate) mod progress;
 pub(crate) mod seal_book;
+pub(crate) mod stranded;

@@ -41,7 +41,7 @@ use std::time::Duration;
 
 use trellis_ledger::Hash;
 use trellis_quorum::NodeSet;
-use trellis_scp::Paths;
+use trellis_scp::{Paths, Phase};
 
 use self::advice::Advisers;
 use self::audience::FarAudience;
@@ -58,7 +58,8 @@ use self::reputation::Reputation;
 pub(crate) use self::restarts::withdrawn_restart;
 use crate::common::bodies::Turn;
 use crate::common::progress::{Forecast, Pace, SlotProgress};
-use crate::context::{Context, View};
+use crate::common::stranded;
+use crate::context::{Context, PING_ALL_MS, View};
 use crate::durable::vote_journal::VoteJournal;
 use crate::{JournalEntry, SlotStatus};
 
@@ -299,6 +300,13 @@ impl Consensus {
             && view.tip() >= self.journal.fence()
             && self.journal.is_complete_for(slot)
             && view.can_follow_slots()
+            && !self.awaits_replay(view, slot)
+    }
+
+    /// Whether our log holds the ledger of this slot, and it may yet be replayed. A failed read stops that replay, and us.
+    fn awaits_replay(&self, view: &View, slot: u64) -> bool {
+        self.slot(slot).is_in_log
+            && (slot > view.tip() + 1 || stranded::next(view, &self.journal) != Ok(None))
     }
 
     pub fn is_voting(&self, slot: u64) -> bool {
@@ -323,6 +331,19 @@ impl Consensus {
         others.iter().filter(is_absent).collect()
     }
 
+    /// A node that is no voter is not sent the votes of a slot that is stuck, so it can tell only which voters are absent.
+    fn waiting_for(&self, view: &View) -> NodeSet {
+        let voters = view.membership.federation.voters();
+        let heard = (view.peers).heard_since(view.now.steady_ms.saturating_sub(2 * PING_ALL_MS));
+        let absent = voters - (view.present() & heard);
+        let scp = &self.first().scp;
+        let has_accepted = matches!(scp.phase(), Phase::Confirm | Phase::Externalize);
+        match view.membership.is_voter() || has_accepted || absent.is_empty() {
+            true => scp.waiting_for(),
+            false => absent,
+        }
+    }
+
     pub fn paths(&self) -> Paths {
         self.slots
             .iter()
@@ -336,7 +357,7 @@ impl Consensus {
             round: open.scp.requested(),
             leader: Some(roster.node(open.leader()).name.clone()),
             open_ms: view.now.steady_ms.saturating_sub(open.schedule.due_ms),
-            waiting_for: roster.names(&open.scp.waiting_for()),
+            waiting_for: roster.names(&self.waiting_for(view)),
             override_amnesia_from: None,
             cannot_prove: None,
         }

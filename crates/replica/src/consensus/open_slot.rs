@@ -17,6 +17,8 @@ pub(super) struct OpenSlot {
     pub sequence: u64,
     pub scp: Slot,
     pub may_sign: bool,
+    /// Whether our log held its ledger, beyond a torn one, when it was opened.
+    pub is_in_log: bool,
     pub opened_ms: u64,
     pub schedule: Schedule,
     /// When we first held both a nomination and the proposal that it names, and our clock allowed that.
@@ -50,6 +52,7 @@ impl OpenSlot {
             sequence,
             scp,
             may_sign: false,
+            is_in_log: view.chain.history().stranded_ledger(sequence) != Ok(None),
             opened_ms: view.now.steady_ms,
             schedule,
             nominated_ms: None,

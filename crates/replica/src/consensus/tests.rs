@@ -18,7 +18,10 @@ struct Voter {
 
 impl Voter {
     fn new(journal: Option<Journal>) -> Voter {
-        let mut node = TestNode::new();
+        Voter::on(TestNode::new(), journal)
+    }
+
+    fn on(mut node: TestNode, journal: Option<Journal>) -> Voter {
         let mut consensus = Consensus::new(&node.view(), VoteJournal::new(journal, WINDOW));
         for slot in consensus.open_slots() {
             let voting = consensus.may_vote(&node.view(), slot);
@@ -271,4 +274,39 @@ fn a_node_with_a_slow_clock_takes_an_honest_peer_for_a_forger_only_until_it_know
         voter.node.reach(peer, far);
     }
     assert!(voter.keeps(honest, far + 1));
+}
+
+/// A power cut tore ledger 1 and kept ledger 2, before the journal had the votes that closed either.
+fn voter_with_a_stranded_ledger() -> Voter {
+    let (mut before, node) = (TestNode::new(), TestNode::new());
+    before.close(Vec::new());
+    node.strand(&before.close(Vec::new()));
+    Voter::on(node, Some(Journal::default()))
+}
+
+#[test]
+fn a_node_votes_in_no_slot_whose_ledger_its_log_holds_beyond_a_torn_one() {
+    let mut voter = voter_with_a_stranded_ledger();
+    voter.node.wait(5);
+    let has_voted = [1, 2, 3].map(|slot| {
+        let value = voter.hear_prepared(slot);
+        voter.make_available(slot, value);
+        vote(&voter.step(slot), Kind::Commit).is_some()
+    });
+    assert_eq!(has_voted, [true, false, true]);
+}
+
+#[test]
+fn a_stranded_ledger_that_does_not_fit_its_parent_silences_nobody() {
+    let may_vote = [0, 5].map(|later_ms| {
+        let Voter {
+            mut node,
+            mut consensus,
+        } = voter_with_a_stranded_ledger();
+        node.wait(later_ms);
+        let parent = node.close(Vec::new());
+        consensus.on_ledger(&node.view(), &parent);
+        consensus.may_vote(&node.view(), 2)
+    });
+    assert_eq!(may_vote, [false, true]);
 }

@@ -12,5 +12,8 @@ pub(super) const FIRST_CHECK_MS: u64 = 250;
 /// Each further check gets twice as long as the last, so the seventh has 16 s. After that the edit is left to lapse.
 pub(super) const MAX_CHECKS: u32 = 7;
 
+/// Every node pings every peer at least three times in this long.
+pub(super) const SILENT_MS: u64 = 3 * crate::context::PING_ALL_MS;
+
 // All the checks of an edit fit in the time for which it is pending.
 const _: () = assert!(FIRST_CHECK_MS << MAX_CHECKS < trellis_ledger::trust::MAX_PENDING_MS);

@@ -9,6 +9,7 @@ mod tests;
 
 use trellis_ledger::trust::{Change, Motion, Notice, Presence, SignedEdit, Stage, Verdict};
 use trellis_ledger::{Amendment, Hash};
+use trellis_quorum::NodeSet;
 
 use self::edit_queue::EditQueue;
 use self::endorser::Endorser;
@@ -74,8 +75,7 @@ impl Governance {
             return Vec::new();
         }
         self.announce_version(cx);
-        // Watchers count as present, so that a firm can warm a node up before it makes it a validator.
-        let present = cx.present() | cx.peers.at_least(cx.tip().saturating_sub(1));
+        let present = present(cx);
         // A node that sees no quorum knows too little of who is present to judge.
         if cx.roster().holds_a_quorum(&present) {
             let presence = Presence {
@@ -117,4 +117,12 @@ impl Governance {
         };
         governance.motions().values().map(standing).collect()
     }
+}
+
+/// The nodes that an edit may count on. Watchers count too, so that a firm can warm a node up before it makes it a
+/// validator. One whose disk has hung keeps its links, and takes minutes to fall behind an idle network, but falls silent.
+fn present(view: &View) -> NodeSet {
+    let near = (view.peers).at_least((view.tip() + 1).saturating_sub(view.windows(2)));
+    let heard = (view.peers).heard_since(view.now.steady_ms.saturating_sub(limits::SILENT_MS));
+    (near & heard) | view.membership.only_me()
 }

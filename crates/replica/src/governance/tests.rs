@@ -154,3 +154,17 @@ fn nor_is_one_without_it_that_lapses_during_its_check_and_comes_back() {
     assert_eq!(node.view().state.governance().pending().len(), 1);
     assert_eq!(governance.review_pending(&mut node.cx()), []);
 }
+
+#[test]
+fn an_edit_does_not_count_on_a_linked_validator_that_has_fallen_silent() {
+    let (mut node, mut governance) = (TestNode::new(), Governance::default());
+    node.wait(20_000);
+    PEERS[..3].iter().for_each(|peer| node.hear(peer));
+    let signed = safe_edit(&node);
+    take_into_ledger(&mut node, signed);
+    let present = next_check(&mut node, &mut governance).presence.present;
+    assert_eq!(
+        node.view().roster().names(&present),
+        ["a-1", "b-1", "c-1", "d-1"]
+    );
+}

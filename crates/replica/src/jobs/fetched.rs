@@ -8,6 +8,8 @@ use trellis_ledger::{Hash, Ledger, Summary};
 #[derive(Debug)]
 pub struct Fetched {
     pub(crate) ledger: Ledger,
+    /// That of the ledger, which every turn asks for.
+    pub(crate) size: usize,
     progress: Mutex<Progress>,
 }
 
@@ -21,6 +23,7 @@ enum Progress {
 impl Fetched {
     pub(crate) fn new(ledger: Ledger) -> Fetched {
         Fetched {
+            size: ledger.size(),
             ledger,
             progress: Mutex::new(Progress::Waiting),
         }

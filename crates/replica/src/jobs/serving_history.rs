@@ -1,7 +1,7 @@
 //! Serving history to a node that is behind. It needs only the disk, so it runs apart from the replica.
 
 use trellis_ledger::trust::MapChange;
-use trellis_ledger::{Batch, Genesis, Header, Ledger, Seal};
+use trellis_ledger::{Genesis, Header, Ledger, Seal};
 
 use crate::wire::history::{MAX_HEADERS, MAX_LEDGERS, MAX_MAP_CHANGES};
 use crate::{HeaderRun, History, HistoryReply, HistoryRequest, LedgerBody, StorageError};
@@ -89,7 +89,7 @@ fn ledgers(
         let Some(ledger) = history.ledger(sequence)? else {
             break;
         };
-        bytes += ledger.batches.iter().map(Batch::size).sum::<usize>();
+        bytes += ledger.size();
         // The largest ledger must travel alone, or the reply would be longer than a message may be.
         if bytes < MAX_SHARED_REPLY_BYTES || ledgers.is_empty() {
             ledgers.push(ledger);

@@ -192,7 +192,7 @@ impl Mempool {
             .collect()
     }
 
-    /// Puts notices in a batch with no payments. A watcher has no lane, and sends its edits to a validator of its firm.
+    /// Puts notices in a batch with no payments. A watcher has no lane, and sends its edits where it sends its payments.
     pub fn carry(&mut self, cx: &mut Context, notices: Vec<Notice>) -> Option<Cut> {
         if cx.membership.is_validator() {
             return Some(self.cut_batch(cx, notices, &[]));

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 
-use trellis_ledger::{Batch, Header, Ledger, PublicKey};
+use trellis_ledger::{Header, Ledger, PublicKey};
 
+use super::body_sizes::BodySizes;
 use super::limits::{
-    BYTES_PER_PAYMENT, EMPTY_BODY_BYTES, LEAST_REQUESTS, OVERTAKEN_TIMEOUT_MS, OVERTAKERS,
-    PROMPT_LEAD, PROMPT_MS, REQUEST_BYTES, REST_MS, THIN_LEDGERS, THIN_REQUESTS_OF_ONE,
-    WINDOW_BYTES, WINDOW_REQUESTS,
+    EMPTY_BODY_BYTES, LEAST_REQUESTS, OVERTAKEN_TIMEOUT_MS, OVERTAKERS, PROMPT_LEAD, PROMPT_MS,
+    REQUEST_BYTES, REST_MS, THIN_LEDGERS, THIN_REQUESTS_OF_ONE, WINDOW_BYTES, WINDOW_REQUESTS,
 };
 use super::sources::Sources;
 use crate::basics::rng::SeededRng;
@@ -85,12 +85,7 @@ impl Downloads {
             self.prompt_lead = self.prompt_lead.saturating_sub(1);
         }
         // Guesses leave out the payments that a ledger passed over, so what has really come is bounded too.
-        let held_bytes: usize = self
-            .ready
-            .values()
-            .flat_map(|fetched| &fetched.ledger.batches)
-            .map(Batch::size)
-            .sum();
+        let held_bytes: usize = self.ready.values().map(|fetched| fetched.size).sum();
         let width = if self.prompt_lead >= PROMPT_LEAD {
             2
         } else {
@@ -113,7 +108,7 @@ impl Downloads {
             .filter(|_| window_bytes < most_bytes && spans < most_spans)
         {
             let from = first.sequence;
-            let (count, bytes) = self.span(proved, index, most_ledgers);
+            let (count, bytes) = self.span(proved, index, most_ledgers, &sources.body_sizes);
             let is_wanted = !self.ready.contains_key(&from) && !self.asked.contains_key(&from);
             let candidates = || match self.only_from {
                 Some(peer) => sources.usable(now, [peer].into_iter()),
@@ -148,7 +143,13 @@ impl Downloads {
     }
 
     /// How many ledgers from `proved[index]` on belong together, as held, asked for or wanted, and their likely size.
-    fn span(&self, proved: &VecDeque<Header>, index: usize, most: u32) -> (u64, u64) {
+    fn span(
+        &self,
+        proved: &VecDeque<Header>,
+        index: usize,
+        most: u32,
+        sizes: &BodySizes,
+    ) -> (u64, u64) {
         let from = proved[index].sequence;
         let (asked, is_ready) = (
             self.asked.get(&from).map(|request| request.count),
@@ -164,10 +165,7 @@ impl Downloads {
             if count > 0 && asked.is_none() && (differs || bytes >= REQUEST_BYTES) {
                 break;
             }
-            (count, bytes) = (
-                count + 1,
-                bytes + BYTES_PER_PAYMENT * u64::from(header.confirmed_count),
-            );
+            (count, bytes) = (count + 1, bytes + sizes.guess(header));
         }
         (count, bytes)
     }
@@ -227,8 +225,8 @@ impl Downloads {
         // An open slot asks for its one ledger too. That answer says nothing of a longer request, whose own is still to come.
         let is_for_a_slot = matches!(&ledgers[..], [only]
             if self.asked.get(&only.header.sequence).is_some_and(|it| it.count > 1)
-                && only.batches.iter().map(Batch::size).sum::<usize>() < REQUEST_BYTES as usize);
-        let mut useful = false;
+                && only.size() < REQUEST_BYTES as usize);
+        let mut news = Vec::new();
         for ledger in ledgers
             .into_iter()
             .filter(|ledger| (first..wanted_below).contains(&ledger.header.sequence))
@@ -244,7 +242,7 @@ impl Downloads {
                     "it sent a ledger that its seals do not prove",
                 );
             }
-            useful |= !self.ready.contains_key(&sequence);
+            news.extend((!self.ready.contains_key(&sequence)).then_some(sequence));
             self.ready
                 .entry(sequence)
                 .or_insert_with(|| Arc::new(Fetched::new(ledger)));
@@ -253,7 +251,9 @@ impl Downloads {
                 false => drop(self.asked.remove(&sequence)),
             }
         }
-        if let Some(sent_ms) = sent_ms.filter(|_| useful && !is_for_a_slot) {
+        let came = news.iter().map(|sequence| &self.ready[sequence]);
+        (sources.body_sizes).learn(came.map(|it| (&it.ledger.header, it.size)));
+        if let Some(sent_ms) = sent_ms.filter(|_| !news.is_empty() && !is_for_a_slot) {
             let took_ms = now.steady_ms.saturating_sub(sent_ms);
             sources.answered(now, from, is_whole.then_some(took_ms));
             self.prompt_lead = match took_ms {
@@ -280,7 +280,7 @@ impl Downloads {
             let Some(fetched) = self.ready.get(&sequence).filter(|_| bytes > 0) else {
                 break;
             };
-            bytes = bytes.saturating_sub(fetched.ledger.batches.iter().map(Batch::size).sum());
+            bytes = bytes.saturating_sub(fetched.size);
             offers.extend((sequence > self.offered).then(|| Arc::downgrade(fetched)));
             self.offered = self.offered.max(sequence);
         }

@@ -5,6 +5,7 @@
 #[path = "tests/a_start_waits_for_a_quorum.rs"]
 mod a_start_waits_for_a_quorum;
 mod amnesia;
+mod body_sizes;
 mod catch_up;
 mod downlink;
 mod downloads;

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use trellis_ledger::PublicKey;
 
+use super::body_sizes::BodySizes;
 use super::downlink::Downlink;
 use super::limits::{
     BYTES_PER_SECOND, ENOUGH_WARM, MAX_COUNTED_TIMEOUTS, PASS_OVER_MS, QUICK_ENOUGH_MS,
@@ -39,6 +40,7 @@ pub(super) struct Sources {
     /// Rises with each timeout and falls with each answer, in case the slow link is our own.
     timeouts: u64,
     pub downlink: Downlink,
+    pub body_sizes: BodySizes,
 }
 
 impl Sources {

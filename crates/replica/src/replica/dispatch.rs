@@ -185,7 +185,7 @@ impl Replica {
                 }
             }
             Message::Edit(signed) => {
-                if cx.membership.packs_for(&from) {
+                if cx.membership.carries_edits_for(&from) {
                     // The watcher sends it again if it is lost here.
                     self.submit_edit(*signed).ok();
                 }

@@ -5,6 +5,7 @@ use trellis_ledger::{Applied, Ledger};
 use super::{Replica, check_protocol};
 use crate::availability::Decided;
 use crate::context::Context;
+use crate::durable::vote_journal::VoteJournal;
 use crate::liveness::{Signs, Stall};
 use crate::mempool::Cut;
 use crate::recovery::{
@@ -103,7 +104,7 @@ impl Replica {
             self.prove_headers();
         }
         if self.recovery.is_replaying() {
-            self.replay(Recovery::next_downloaded)?;
+            self.replay(|recovery, cx, _, budget| recovery.next_downloaded(cx, budget))?;
             if !self.recovery.is_replaying() {
                 self.end_replay()?;
             }
@@ -157,9 +158,10 @@ impl Replica {
     /// Applies ledgers that were agreed without us, for as long as `next` has one. Returns whether there were any.
     fn replay(
         &mut self,
-        next: fn(
+        next: impl Fn(
             &mut Recovery,
             &mut Context,
+            &VoteJournal,
             &mut ReplayBudget,
         ) -> Result<Option<Replayable>, Halt>,
     ) -> Result<bool, Halt> {
@@ -167,9 +169,12 @@ impl Replica {
             return Ok(false);
         }
         let (mut budget, mut any) = (ReplayBudget::default(), false);
-        while let Some(Replayable { ledger, summary }) =
-            next(&mut self.recovery, &mut self.shared.context(), &mut budget)?
-        {
+        while let Some(Replayable { ledger, summary }) = next(
+            &mut self.recovery,
+            &mut self.shared.context(),
+            self.consensus.journal(),
+            &mut budget,
+        )? {
             let applied = self.shared.apply_fetched(&ledger, summary)?;
             self.append(ledger, applied, None)?;
             any = true;

@@ -4,7 +4,9 @@
 //! and one does not. The node under test is [`ME`], and it has a link to each of [`PEERS`].
 
 mod a_links_end_overtakes_nothing;
+mod a_stranded_ledger_contradicts_nothing;
 mod old_ledgers_are_read_elsewhere;
+mod replies_fit_in_a_message;
 mod store;
 
 use std::sync::Arc;
@@ -157,6 +159,11 @@ impl TestNode {
     pub fn restarted(self) -> TestNode {
         let state = self.view().state.clone();
         TestNode::start(state, self.store, self.now, None, Tuning::default())
+    }
+
+    /// Its log holds this ledger beyond a torn one.
+    pub fn strand(&self, ledger: &Ledger) {
+        self.store.strand(ledger.clone());
     }
 
     /// Restarts with that setting.

@@ -17,11 +17,15 @@ fn replies_to(message: impl Fn(trellis_ledger::Header) -> Message) -> Vec<Messag
 
 /// A replica on the node's store, with a link to the first peer.
 pub(super) fn replica_of(node: &TestNode) -> Replica {
+    replica_with(node, Journal::default())
+}
+
+pub(super) fn replica_with(node: &TestNode, journal: Journal) -> Replica {
     let recovered = Recovered {
         state: node.view().state.clone(),
         batches: Vec::new(),
         proposals: Vec::new(),
-        journal: Some(Journal::default()),
+        journal: Some(journal),
     };
     let (config, store, now) = (node.view().config.clone(), node.store.clone(), node.now);
     let mut replica = Replica::start(config, Box::new(store), recovered, now).unwrap();

@@ -24,6 +24,7 @@ pub(super) struct MemoryStore {
 struct Contents {
     outputs: Vec<Output>,
     ledgers: BTreeMap<u64, Ledger>,
+    stranded: BTreeMap<u64, Ledger>,
     seals: BTreeMap<u64, Vec<Seal>>,
     seal_reads: usize,
     /// Of headers, ledgers, certificates and edits.
@@ -58,6 +59,16 @@ impl MemoryStore {
     pub fn keep_certificate(&self, sequence: u64, certificate: Certificate) {
         let mut contents = self.contents.lock().unwrap();
         contents.certificates.insert(sequence, certificate);
+    }
+
+    pub fn strand(&self, ledger: Ledger) {
+        let mut contents = self.contents.lock().unwrap();
+        contents.stranded.insert(ledger.header.sequence, ledger);
+    }
+
+    pub fn replace_ledger(&self, ledger: Ledger) {
+        let mut contents = self.contents.lock().unwrap();
+        contents.ledgers.insert(ledger.header.sequence, ledger);
     }
 
     pub fn keep_change_of_keys(&self, sequence: u64, signed: SignedEdit) {
@@ -213,8 +224,8 @@ impl History for MemoryStore {
         self.with(|it| it.changes_of_keys.get(&sequence).cloned())
     }
 
-    fn stranded_ledger(&self, _: u64) -> Stored<Option<Ledger>> {
-        Ok(None)
+    fn stranded_ledger(&self, sequence: u64) -> Stored<Option<Ledger>> {
+        self.with(|it| it.stranded.get(&sequence).cloned())
     }
 
     fn seals(&self, sequence: u64) -> Stored<Vec<Seal>> {

@@ -15,7 +15,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use trellis_ledger::{Batch, Seal, encode};
+use trellis_ledger::{Seal, encode};
 use trellis_replica::{History, StorageError, is_read_at_start};
 
 use self::earlier_runs::EarlierRuns;
@@ -400,8 +400,7 @@ impl Archiver {
             };
             let Some(ledger) = ledger else { break };
             let seals = self.shared.seals_at_hand(sequence)?;
-            bytes +=
-                ledger.batches.iter().map(Batch::size).sum::<usize>() + size_of_val(&seals[..]);
+            bytes += ledger.size() + size_of_val(&seals[..]);
             entries.push(Entry { ledger, seals });
             if bytes >= FULL_BUNDLE_BYTES {
                 break;

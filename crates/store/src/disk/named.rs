@@ -229,6 +229,23 @@ impl Handle {
             .map_err(|error| explain(self.name, error))
     }
 
+    /// For a file whose records have checksums, and can be made again. Linux must read a page before it writes a part of
+    /// it, which a bad sector prevents. This then writes whole pages, with zeros for what cannot be read.
+    pub fn write_over_damage(&self, offset: u64, bytes: &[u8]) -> Result<(), StorageError> {
+        match self.file.write_at(offset, bytes) {
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => {}
+            written => return written.map_err(|error| explain(self.name, error)),
+        }
+        tracing::warn!("{} has a bad sector; writing its page again", self.name);
+        let start = offset - offset % PAGE_BYTES;
+        let end = (offset + bytes.len() as u64).next_multiple_of(PAGE_BYTES);
+        let mut pages = vec![0; (end - start) as usize];
+        let held = self.size()?.clamp(start, end) - start;
+        self.read_around_damage(start, &mut pages[..held as usize])?;
+        pages[(offset - start) as usize..][..bytes.len()].copy_from_slice(bytes);
+        self.write(start, &pages)
+    }
+
     /// Writes, and sends the bytes on their way to the disk without waiting for them.
     pub fn write_through(&self, mut offset: u64, bytes: &[u8]) -> Result<(), StorageError> {
         for piece in bytes.chunks(WRITE_BACK_BYTES) {

@@ -92,7 +92,7 @@ impl Created {
                 self.records.clear();
                 record::encode(first, part, &mut self.records);
                 let offset = (first - numbers.start) * RECORD_BYTES as u64;
-                file.write(offset, &self.records)?;
+                file.write_over_damage(offset, &self.records)?;
                 self.write_back
                     .add(&file, offset..offset + self.records.len() as u64);
                 self.unsynced.insert(segment, file);

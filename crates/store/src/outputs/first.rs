@@ -136,7 +136,9 @@ impl First {
         let mut records = Vec::new();
         record::encode(index * GENESIS_CHUNK_OUTPUTS, outputs, &mut records);
         if let Segment::Whole(whole) = &self.open[file as usize] {
-            return whole.write(offset, &records).and_then(|()| whole.sync());
+            return whole
+                .write_over_damage(offset, &records)
+                .and_then(|()| whole.sync());
         }
         let chunks = chunks_of(file, self.chunks).count();
         let Draft {

@@ -23,6 +23,8 @@ struct Reel {
     bytes_read: usize,
     /// A file, and an offset in it that cannot be read.
     bad_sector: Option<(usize, usize)>,
+    /// Whether a write of a part of that sector's page fails too, since the rest would have to be read first.
+    needs_whole_page: bool,
     /// A file of which nothing can be read.
     unreadable: Option<usize>,
     /// Writes fail that would make the files larger than this, all together.
@@ -133,6 +135,11 @@ impl Tape {
     pub fn spoil_sector(&self, name: &str, offset: usize) {
         let bad_sector = self.file_of(name).map(|file| (file, offset));
         self.0.lock().bad_sector = bad_sector;
+    }
+
+    pub fn spoil_page(&self, name: &str, offset: usize) {
+        self.spoil_sector(name, offset);
+        self.0.lock().needs_whole_page = true;
     }
 
     /// Every read of this file fails until the next call.
@@ -314,7 +321,18 @@ impl File for Track {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         // A disk puts another sector in the place of a bad one that is written to.
         let range = offset as usize..offset as usize + bytes.len();
-        (self.0.0.lock().bad_sector).take_if(|(file, at)| *file == self.1 && range.contains(at));
+        let mut reel = self.0.0.lock();
+        if let Some((file, at)) = reel.bad_sector
+            && file == self.1
+            && reel.needs_whole_page
+        {
+            let covered = range.clone().filter(|it| it / 4096 == at / 4096).count();
+            if (1..4096).contains(&covered) {
+                return Err(io::Error::from_raw_os_error(libc::EIO));
+            }
+        }
+        (reel.bad_sector).take_if(|(file, at)| *file == self.1 && range.contains(at));
+        drop(reel);
         self.0.record(Event::Write {
             file: self.1,
             offset: offset as usize,

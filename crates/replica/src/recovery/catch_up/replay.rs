@@ -1,10 +1,12 @@
 //! Handing out the bodies of proved headers, in order, as they come, for the chain to apply.
 
-use trellis_ledger::{Batch, Ledger, Summary};
+use trellis_ledger::{Ledger, Summary};
 
 use super::lockstep::Lockstep;
 use super::{CatchUp, UnprovedRun};
+use crate::common::stranded;
 use crate::context::Context;
+use crate::durable::vote_journal::VoteJournal;
 use crate::recovery::Recovery;
 use crate::recovery::limits::{
     FALLBACK_MS, FAR_WINDOWS, PREPARED_BYTES, REPLAY_BYTES_PER_TURN, STARVED_MS,
@@ -29,7 +31,7 @@ impl ReplayBudget {
     }
 
     fn spend(&mut self, ledger: Ledger, summary: Summary) -> Replayable {
-        self.bytes += ledger.batches.iter().map(Batch::size).sum::<usize>();
+        self.bytes += ledger.size();
         Replayable { ledger, summary }
     }
 }
@@ -52,18 +54,16 @@ impl Recovery {
     pub fn next_stranded(
         &mut self,
         cx: &mut Context,
+        journal: &VoteJournal,
         budget: &mut ReplayBudget,
     ) -> Result<Option<Replayable>, Halt> {
         if budget.is_spent() {
             return Ok(None);
         }
-        let stranded = cx.chain.history().stranded_ledger(cx.tip() + 1)?;
-        Ok(stranded
-            .filter(|ledger| ledger.header.parent == cx.state.tip().hash())
-            .map(|ledger| {
-                let summary = ledger.summary(cx.network);
-                budget.spend(ledger, summary)
-            }))
+        Ok(stranded::next(cx, journal)?.map(|ledger| {
+            let summary = ledger.summary(cx.network);
+            budget.spend(ledger, summary)
+        }))
     }
 
     /// After a run has been replayed. Returns whether that was the last.

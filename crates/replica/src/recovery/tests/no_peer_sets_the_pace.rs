@@ -291,3 +291,22 @@ fn nobody_is_blamed_for_a_late_answer_that_does_not_fit_anothers_unproved_header
     downloads.receive(now, honest, vec![ledger(1)], &unproved, &mut sources);
     assert_eq!(sources.passed_over(now).count(), 0);
 }
+
+#[test]
+fn ledgers_that_prove_far_larger_than_their_headers_suggest_are_shared_among_peers() {
+    let heavy = |sequence| {
+        let mut it = ledger(sequence);
+        it.results.applied = vec![0; 256 << 10];
+        (it.header.results, it.header.confirmed_count) = (it.results.hash(), 4);
+        it
+    };
+    let (peers, mut rng, now) = (so_many_peers(4), SeededRng::new([0; 32]), Now::default());
+    let (mut downloads, mut sources) = (Downloads::default(), Sources::default());
+    let proved = VecDeque::from_iter((1..=100).map(|it| heavy(it).header));
+    let first = downloads.requests(now, &proved, &peers, &mut sources, &mut rng);
+    assert_eq!(first.len(), 1);
+    let cut_short = Vec::from_iter((1..=8).map(heavy));
+    downloads.receive(now, first[0].0, cut_short, &proved, &mut sources);
+    let rest = downloads.requests(now, &proved, &peers, &mut sources, &mut rng);
+    assert_eq!(BTreeSet::from_iter(rest.iter().map(|it| it.0)).len(), 4);
+}

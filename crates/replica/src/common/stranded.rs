@@ -1,0 +1,21 @@
+//! Ledgers that our own log holds beyond a torn or damaged one.
+//!
+//! The log is synced before the vote journal, so the journal may know nothing of the votes by which we closed them. To
+//! replay one is to seal it, which counts as an acceptance. So we sign nothing in its slot while it waits, and never
+//! replay it against what we have signed. `proof/stranded.py` has the model.
+
+use trellis_ledger::Ledger;
+
+use crate::StorageError;
+use crate::context::View;
+use crate::durable::vote_journal::VoteJournal;
+
+/// The one after the tip, if it may be replayed.
+pub(crate) fn next(view: &View, journal: &VoteJournal) -> Result<Option<Ledger>, StorageError> {
+    let slot = view.tip() + 1;
+    let stranded = view.chain.history().stranded_ledger(slot)?;
+    Ok(stranded.filter(|Ledger { header, .. }| {
+        header.parent == view.state.tip().hash()
+            && (journal.closed(slot) == Some(header) || !journal.contradicts(slot, header.value))
+    }))
+}
