@@ -157,10 +157,12 @@ tests:
     input_series:
       - { series: 'trellis_archive_failures_total{job="trellis", instance="ailing"}', values: 0+1x30 }
       - { series: 'trellis_archive_failures_total{job="trellis", instance="well"}', values: 0x20 1x9 }
+      - { series: 'trellis_archive_failures_total{job="trellis", instance="seldom"}', values: 1x9 2x9 3x9 }
+      - { series: 'trellis_archive_failing{job="trellis", instance="seldom"}', values: 1x30 }
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="TrellisArchiveFailing", alertstate="firing"})
         eval_time: 25m
-        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }, { labels: '{instance="seldom"}', value: 1 }]
 
   - interval: 1m
     input_series:

@@ -120,7 +120,7 @@ groups:
           summary: "What cannot be pruned takes three quarters of the disk budget, or will take all of it within a week. Raise budget_mb."
 
       - alert: TrellisArchiveFailing
-        expr: increase(trellis_archive_failures_total[5m]) > 0
+        expr: increase(trellis_archive_failures_total[5m]) > 0 or trellis_archive_failing > 0
         for: 15m
         labels: { severity: ticket }
         annotations:

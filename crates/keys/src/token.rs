@@ -5,6 +5,7 @@
 use std::fs::File;
 
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
+use cryptoki::error::{Error, RvError};
 use cryptoki::mechanism::Mechanism;
 use cryptoki::mechanism::aead::GcmParams;
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
@@ -133,7 +134,7 @@ impl TokenKey {
         let slot = slot.ok_or_else(|| TokenError::Absent(token.clone()))?;
         let session = module.0.open_rw_session(slot)?;
         let login = session.login(UserType::User, Some(&pin.into()));
-        login.map_err(|error| TokenError::Login(token, error))?;
+        login.map_err(|error| unless_token_failed(error, |it| TokenError::Login(token, it)))?;
         let as_written = session.find_objects(&[Attribute::Label(object.clone().into())])?;
         Ok(TokenKey {
             session,
@@ -235,7 +236,7 @@ impl TokenKey {
         let (&(mut nonce), sealed) = wrapped.split_first_chunk().ok_or_else(refused)?;
         let secret = self.session.decrypt(&aes_gcm(&mut nonce)?, key, sealed);
         secret
-            .map_err(|_| refused())?
+            .map_err(|error| unless_token_failed(error, |_| refused()))?
             .try_into()
             .map_err(|_| refused())
     }
@@ -261,6 +262,24 @@ impl TokenKey {
     }
 }
 
+/// A token that fails has not judged the PIN or the secret, so it may be asked again. Any code that could mean a
+/// refusal counts as one, since trying a refused PIN again would lock the token.
+fn unless_token_failed(error: Error, refusal: impl FnOnce(Error) -> TokenError) -> TokenError {
+    match error {
+        Error::Pkcs11(
+            RvError::DeviceError
+            | RvError::DeviceMemory
+            | RvError::DeviceRemoved
+            | RvError::HostMemory
+            | RvError::SessionClosed
+            | RvError::SessionHandleInvalid
+            | RvError::TokenNotPresent,
+            _,
+        ) => TokenError::Failed(error),
+        _ => refusal(error),
+    }
+}
+
 fn type_of(class: ObjectClass) -> (KeyType, &'static str) {
     match class {
         ObjectClass::SECRET_KEY => (KeyType::AES, "AES"),
@@ -272,4 +291,27 @@ fn type_of(class: ObjectClass) -> (KeyType, &'static str) {
 fn aes_gcm(nonce: &mut [u8; NONCE_BYTES]) -> Result<Mechanism<'_>> {
     let tag_bits = std::ffi::c_ulong::from(TAG_BITS).into();
     Ok(Mechanism::AesGcm(GcmParams::new(nonce, &[], tag_bits)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use cryptoki::context::Function;
+
+    use super::*;
+    use crate::key_file::KeyFileError;
+
+    #[test]
+    fn a_token_that_hiccups_is_asked_again_but_one_that_refuses_the_pin_is_not() {
+        let codes = [
+            RvError::DeviceError,
+            RvError::PinIncorrect,
+            RvError::GeneralError,
+        ];
+        let may_pass = codes.map(|code| {
+            let error = Error::Pkcs11(code, Function::Login);
+            let error = unless_token_failed(error, |it| TokenError::Login("hsm".into(), it));
+            KeyFileError::Token("node.key".into(), error).may_pass()
+        });
+        assert_eq!(may_pass, [true, false, false]);
+    }
 }

@@ -1,8 +1,6 @@
 //! The `[api]` table of a node's configuration.
 
 use std::collections::HashSet;
-use std::fs::File;
-use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
@@ -53,32 +51,6 @@ pub(crate) enum Tokens {
 }
 
 impl Tokens {
-    /// What applied when the node last ran, by the file `mark`.
-    pub fn remembered(mark: &Path) -> io::Result<Tokens> {
-        Ok(match mark.try_exists()? {
-            true => Tokens::Required(Vec::new()),
-            false => Tokens::NotRequired,
-        })
-    }
-
-    /// Makes the file `mark` if tokens are required, so that they still are after a restart.
-    pub fn remember(&self, mark: &Path) -> io::Result<()> {
-        let Tokens::Required(clients) = self else {
-            return Ok(());
-        };
-        if clients.is_empty() {
-            tracing::warn!(
-                "the API requires a token, and `[[api.clients]]` lists none; add one, or to open the API, delete {} and restart",
-                mark.display()
-            );
-        }
-        if !mark.try_exists()? {
-            File::create(mark)?.sync_all()?;
-            File::open(mark.parent().unwrap_or(mark))?.sync_all()?;
-        }
-        Ok(())
-    }
-
     /// The tokens that apply once the configuration lists `clients`. An API that has required tokens goes on requiring
     /// them, so that revoking the last one does not open it to everyone.
     pub fn updated(&self, clients: &[ApiClient]) -> Result<Tokens, ApiConfigError> {

@@ -36,6 +36,7 @@ struct Gauges {
     needed_bytes: Gauge,
     free_bytes: Gauge,
     unarchived_ledgers: Gauge,
+    is_failing: Gauge,
     failures: Counter,
 }
 
@@ -114,6 +115,11 @@ impl Gauges {
                 "Ledgers that it holds and its archive lacks; 0 without an archive",
                 &gauges.unarchived_ledgers,
             ),
+            (
+                "archive_failing",
+                "1 from a failure of archiving until a round has succeeded",
+                &gauges.is_failing,
+            ),
         ] {
             metrics.register(name, help, gauge.clone());
         }
@@ -148,6 +154,7 @@ impl Rounds {
     fn report(&self, outcome: Result<(), StorageError>) -> bool {
         if let Err(error) = &outcome {
             self.gauges.failures.inc();
+            self.gauges.is_failing.set(1);
             tracing::warn!("{error}");
         }
         outcome.is_ok()
@@ -218,6 +225,7 @@ impl Rounds {
                 .map(|it| it.archive_next(self.settled));
             self.is_archiving = step.transpose()?.unwrap_or(false);
             if !self.is_archiving {
+                self.gauges.is_failing.set(0);
                 self.measure();
             }
         }

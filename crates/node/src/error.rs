@@ -1,14 +1,14 @@
 //! Why a node did not start, or stopped without being asked to.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
 use trellis_replica::{Halt, StorageError};
 use trellis_store::OpenError;
 
-use crate::FolderError;
 use crate::api_config::ApiConfigError;
 use crate::key_file::KeyFileError;
+use crate::{FolderError, FolderProblem};
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -51,7 +51,18 @@ impl NodeError {
         match self {
             NodeError::Key(error) => error.may_pass(),
             NodeError::Listen(error) => error.may_pass(),
-            NodeError::Halt(_) => true,
+            NodeError::Halt(_) | NodeError::Open(OpenError::Storage(_)) => true,
+            NodeError::System(error)
+            | NodeError::VoteMark(_, error)
+            | NodeError::Folder(FolderError {
+                problem: FolderProblem::Io(error),
+                ..
+            }) => {
+                matches!(
+                    error.kind(),
+                    ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+                )
+            }
             _ => false,
         }
     }

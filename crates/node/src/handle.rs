@@ -5,8 +5,10 @@
 //! comes from the replica, the log or the indexes. So no read that begins after another has ended can reflect an
 //! earlier ledger.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use tokio::sync::{Semaphore, oneshot, watch};
 use trellis_ledger::accounts::{Accounts, SealedAccounts};
@@ -28,6 +30,8 @@ use crate::metrics::Metrics;
 const MAX_COMMANDS: u32 = 256;
 /// A question about an id takes a microsecond or two, so this many count as one command.
 const LOOK_UPS_PER_COMMAND: u32 = 16;
+/// A replica whose disk has hung still answers what needs no write, unless its own thread is stuck in one.
+const HUNG_DISK_WAIT: Duration = Duration::from_secs(2);
 
 /// The replica's state as of its last durable ledger, and its refusals as of its last turn. Reading it costs the replica nothing.
 #[derive(Clone, Debug)]
@@ -291,8 +295,16 @@ impl Handle {
         command: impl FnOnce(oneshot::Sender<T>) -> Command,
     ) -> Result<T, Unavailable> {
         let (reply, replied) = oneshot::channel();
-        self.send(command(reply)).await;
-        replied.await.map_err(|_| Unavailable::Stopped)
+        let mut answered = pin!(async {
+            self.send(command(reply)).await;
+            replied.await.map_err(|_| Unavailable::Stopped)
+        });
+        match self.unless_disk_hangs(&mut answered).await {
+            Ok(answer) => answer,
+            Err(hung) => {
+                (tokio::time::timeout(HUNG_DISK_WAIT, answered).await).unwrap_or(Err(hung))
+            }
+        }
     }
 
     async fn send(&self, command: Command) {

@@ -37,7 +37,9 @@ mod restore;
 mod run;
 mod safety_checker;
 mod threads;
+mod token_marks;
 mod turns;
+mod watchdog;
 mod writer_threads;
 
 pub use archive::{ArchiveConfig, Objects, open_archive};

@@ -9,10 +9,11 @@ use trellis_net::TlsCertificate;
 
 use crate::NodeConfig;
 use crate::api_config::Tokens;
+use crate::token_marks::TokenMarks;
 
 pub(crate) struct Reloadable {
     pub file: Option<PathBuf>,
-    pub tokens_mark: PathBuf,
+    pub marks: TokenMarks,
     pub tokens: watch::Sender<Tokens>,
     pub tls: Option<TlsCertificate>,
 }
@@ -31,7 +32,7 @@ impl Reloadable {
         let api = NodeConfig::load(file.ok_or("this node has no configuration file")?)?.api;
         let tokens = self.tokens.borrow().updated(&api.clients)?;
         // Neither a disk that fails nor a bad certificate may keep a token from being revoked.
-        if let Err(error) = tokens.remember(&self.tokens_mark) {
+        if let Err(error) = self.marks.remember(&tokens) {
             tracing::error!("cannot record that the API requires tokens: {error}");
         }
         self.tokens.send_replace(tokens);

@@ -14,7 +14,7 @@ use trellis_store::{Opened, Store, Unfinished, Writer, read_genesis, write_genes
 
 use crate::answer_queue::AnswerQueue;
 use crate::api_config::Tokens;
-use crate::archive::impatiently;
+use crate::archive::{impatiently, serve_clients_on_this_thread};
 use crate::checker::Checker;
 use crate::clock::Clock;
 use crate::disk_keeper::DiskKeeper;
@@ -29,7 +29,9 @@ use crate::recaller::Recaller;
 use crate::reload::Reloadable;
 use crate::safety_checker::SafetyChecker;
 use crate::threads::{Priority, TaskThread, Thread};
+use crate::token_marks::TokenMarks;
 use crate::turns::Turns;
+use crate::watchdog::Watchdog;
 use crate::writer_threads::WriterThreads;
 use crate::{
     DataFolder, FolderError, FolderProblem, Hooks, NodeConfig, NodeError, api, join, key_file,
@@ -48,14 +50,15 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     trellis_net::open_files::raise_limit();
     let key = key_file::read(&config.key_file)?;
     let folder = DataFolder::open(&config.data, config.network)?;
-    let mark = folder.tokens_mark();
-    let tokens = Tokens::remembered(&mark)?.updated(&config.api.clients)?;
-    tokens.remember(&mark)?;
+    let marks = TokenMarks::of(&config, &folder, key.public());
+    let tokens = marks.remembered()?.updated(&config.api.clients)?;
+    marks.remember(&tokens)?;
     config.api.check(&tokens)?;
     let tls = (config.api.tls_files()).map(|(chain, key)| TlsCertificate::read(chain, key));
     let node = Node {
         tls: tls.transpose()?,
         tokens: watch::Sender::new(tokens),
+        is_stopped: watch::Sender::new(false),
         config,
         hooks,
         key,
@@ -63,13 +66,22 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     };
     // On a thread of its own, so that no signal is missed while the store is being reopened.
     let reloader = TaskThread::spawn("reload", Priority::Votes, || ())?;
-    let hangups = {
+    let (hangups, mut terminate, mut interrupt) = {
         let _inside = reloader.handle.enter();
-        signal(SignalKind::hangup())?
+        (
+            signal(SignalKind::hangup())?,
+            signal(SignalKind::terminate())?,
+            signal(SignalKind::interrupt())?,
+        )
     };
+    let is_stopped = node.is_stopped.clone();
+    reloader.handle.spawn(async move {
+        tokio::select! { _ = terminate.recv() => (), _ = interrupt.recv() => () }
+        is_stopped.send_replace(true);
+    });
     let reloadable = Reloadable {
         file: node.config.file.clone(),
-        tokens_mark: mark,
+        marks,
         tokens: node.tokens.clone(),
         tls: node.tls.clone(),
     };
@@ -82,7 +94,10 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
         let runtime = runtime
             .enable_all()
             .thread_name("api-work")
-            .on_thread_start(|| Priority::Checks.assume())
+            .on_thread_start(|| {
+                Priority::Checks.assume();
+                serve_clients_on_this_thread();
+            })
             .build()?;
         match runtime.block_on(node.live()) {
             Err(NodeError::Halt(Halt::Storage(StorageError::Damaged(what)))) => {
@@ -112,6 +127,8 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
 struct Node {
     config: NodeConfig,
     tokens: watch::Sender<Tokens>,
+    /// Set for good by SIGTERM or SIGINT.
+    is_stopped: watch::Sender<bool>,
     tls: Option<TlsCertificate>,
     hooks: Hooks,
     key: SecretKey,
@@ -121,13 +138,8 @@ struct Node {
 impl Node {
     /// From opening the store to closing it. The API runs on the calling thread.
     async fn live(&self) -> Result<(), NodeError> {
-        let (mut terminate, mut interrupt) = (
-            signal(SignalKind::terminate())?,
-            signal(SignalKind::interrupt())?,
-        );
-        let mut stopped = pin!(async {
-            tokio::select! { _ = terminate.recv() => (), _ = interrupt.recv() => () }
-        });
+        let mut is_stopped = self.is_stopped.subscribe();
+        let mut stopped = pin!(async { drop(is_stopped.wait_for(|it| *it).await) });
         let disk = self.hooks.wrapped(self.disk()?);
         if read_genesis(disk.clone())?.is_none() {
             let Some(genesis) = self.fetch_genesis(&mut stopped).await? else {
@@ -260,6 +272,7 @@ impl Node {
             hooks,
             key,
             folder,
+            ..
         } = self;
         let (clock, inbox, metrics) = (
             Clock::start(),
@@ -320,6 +333,7 @@ impl Node {
             closed: None,
             was_disk_slow: false,
             scheduler: Default::default(),
+            watchdog: Watchdog::start(hung_disk.clone()),
             hung_disk,
             replica,
             clock,

@@ -20,6 +20,7 @@ use crate::metrics::Metrics;
 use crate::preparer::Preparer;
 use crate::recaller::Recaller;
 use crate::safety_checker::SafetyChecker;
+use crate::watchdog::Watchdog;
 use crate::writer_threads::WriterThreads;
 
 /// How long the links get to deliver what a node that has halted still has to say.
@@ -53,6 +54,7 @@ pub(crate) struct Turns {
     pub closed: Option<Arc<Ledger>>,
     pub was_disk_slow: bool,
     pub hung_disk: watch::Sender<bool>,
+    pub watchdog: Watchdog,
     pub metrics: Arc<Metrics>,
 }
 
@@ -78,7 +80,7 @@ impl Turns {
             if let Some(took) = self.writers.wait_for_news(began) {
                 self.replica.note_sync(took);
             }
-            let effects = self.replica.advance(now)?;
+            let effects = self.watchdog.watch(|| self.replica.advance(now))?;
             self.hold_view(now);
             self.carry_out(effects, now);
             reporter.report(&self.replica, now, self.closed.take().as_deref());
@@ -111,7 +113,7 @@ impl Turns {
         while let Some(took) = self.writers.wait_for_news(at) {
             let now = self.clock.now();
             self.replica.note_sync(took);
-            let effects = self.replica.release(now)?;
+            let effects = self.watchdog.watch(|| self.replica.release(now))?;
             self.carry_out(effects, now);
             self.links.flush();
         }

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -11,7 +12,7 @@ use trellis_ledger::{Header, PublicKey};
 use trellis_store::index::{Index, IndexError, Reader};
 
 use crate::api_config::ApiConfig;
-use crate::handle::Handle;
+use crate::handle::{Handle, View};
 
 /// How long a read waits for the indexes to reach its ledger.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(3);
@@ -20,14 +21,19 @@ const FAR_BEHIND: u64 = 100;
 
 #[derive(Default)]
 pub(crate) struct Indexes {
-    /// Set when the node first serves, since only then does it know its role.
+    /// Set when the node first serves in a role that has indexes. `None` if they could not be started.
     index: OnceLock<Option<Index>>,
+    /// Only once it serves does the node know its role.
+    has_served_without: AtomicBool,
     indexed: watch::Sender<Option<u64>>,
 }
 
 impl Indexes {
     pub fn are_off(&self) -> bool {
-        matches!(self.index.get(), Some(None))
+        (self.index.get()).map_or(
+            self.has_served_without.load(Ordering::Relaxed),
+            Option::is_none,
+        )
     }
 
     pub fn may_forget(&self) -> bool {
@@ -43,13 +49,17 @@ impl Indexes {
         })
     }
 
-    /// Keeps the indexes up with the served ledgers, if the node with this `key` is to have any.
+    /// Keeps the indexes up with the served ledgers, once the node with this `key` is to have any.
     pub async fn follow(&self, handle: &Handle, key: PublicKey, config: &ApiConfig, folder: &Path) {
         let mut views = handle.view().clone();
-        let serving = views.wait_for(|view| view.serving).await;
-        let Ok(is_validator) = serving.map(|view| view.roster.validator(&key).is_some()) else {
-            return;
+        let are_wanted = |view: &View| {
+            let are_wanted = (config.indexes).unwrap_or(view.roster.validator(&key).is_none());
+            (self.has_served_without).fetch_or(view.serving && !are_wanted, Ordering::Relaxed);
+            view.serving && are_wanted
         };
+        if views.wait_for(are_wanted).await.is_err() {
+            return;
+        }
         let indexed = self.indexed.clone();
         let report = move |last| _ = indexed.send_replace(last);
         let budget_bytes = config.index_budget_mb.map(|mb| u64::from(mb.get()) << 20);
@@ -58,12 +68,7 @@ impl Indexes {
                 .inspect_err(|error| tracing::error!(%error, "the indexes cannot be started"))
                 .ok()
         };
-        let started = config
-            .indexes
-            .unwrap_or(!is_validator)
-            .then(start)
-            .flatten();
-        let Some(index) = self.index.get_or_init(|| started) else {
+        let Some(index) = self.index.get_or_init(start) else {
             return;
         };
         loop {

@@ -35,3 +35,12 @@ fn with_a_clear_message_and_with_room_again_it_goes_on_from_the_same_ledgers() {
     let (first, second) = (headers_once_full(), headers_once_full());
     assert!(!first.is_empty() && second.len() > first.len() && second.starts_with(&first));
 }
+
+#[test]
+fn a_start_that_finds_the_disk_full_is_worth_trying_again() {
+    let root = tempfile::tempdir().unwrap();
+    let full = step_in(|_| Err(io::ErrorKind::StorageFull.into()));
+    let stopped = run(found_alone(root.path()), full).unwrap_err();
+    assert!(matches!(stopped, crate::NodeError::Open(_)), "{stopped}");
+    assert!(stopped.may_pass());
+}

@@ -88,3 +88,35 @@ fn it_says_so_everywhere_shows_nothing_new_and_goes_on_when_the_disk_does() {
     let stopped = running.join().unwrap().unwrap_err().to_string();
     assert!(stopped.starts_with("the disk failed"), "{stopped}");
 }
+
+#[test]
+fn clients_are_sent_away_even_if_the_replicas_own_thread_is_stuck_in_a_write() {
+    let root = tempfile::tempdir().unwrap();
+    let mut config = found_alone(root.path());
+    let node = TcpListener::bind("127.0.0.1:0")
+        .and_then(|it| it.local_addr())
+        .unwrap();
+    config.api.listen = node;
+    let (frozen, (stuck, is_stuck)) = (Arc::new(RwLock::new(())), std::sync::mpsc::channel());
+    let disk = frozen.clone();
+    let hooks = step_in(move |call| {
+        if call == Call::Write && thread::current().name() == Some("replica") && disk.is_locked() {
+            _ = stuck.send(());
+            let _thawed = disk.read();
+            return Err(io::Error::other("the test is over"));
+        }
+        Ok(())
+    });
+    let running = thread::spawn(move || run(config, hooks));
+    wait_for(node, "/ready", "200 OK");
+    let freeze = frozen.write();
+    is_stuck.recv_timeout(Duration::from_secs(60)).unwrap();
+    for path in ["/v1/outputs/0", "/v1/node"] {
+        assert!(
+            get(node, path).contains("disk is slow or has hung"),
+            "{path}"
+        );
+    }
+    drop(freeze);
+    assert!(running.join().unwrap().is_err());
+}

@@ -65,3 +65,21 @@ fn a_prefix_is_used_as_it_is_written_unless_an_archive_is_under_its_encoded_form
         assert_eq!(archive.list("ledgers").unwrap(), ["ledgers/a"]);
     }
 }
+
+#[test]
+fn an_archive_that_hangs_holds_only_one_of_the_apis_workers() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = open_archive(folder.path().to_str().unwrap()).unwrap();
+    let (freed, free) = mpsc::channel();
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| {
+                serve_clients_on_this_thread();
+                freed.send(archive.wait_for::<()>(std::future::pending()))
+            });
+        }
+        let are_free = (0..3).all(|_| free.recv_timeout(Duration::from_secs(60)).is_ok());
+        archive.interrupt_after(Duration::ZERO);
+        assert!(are_free);
+    });
+}

@@ -96,8 +96,8 @@ pub(super) async fn frozen_owners(
     let view = api.served().await?;
     if view.rulebook.asset(asset).is_none() {
         return Err(Failure::new(
-            ErrorCode::NotFound,
-            format!("the network has no asset {asset}"),
+            ErrorCode::NotYet,
+            format!("the network has no asset {asset}, as far as this node has come"),
         ));
     }
     let from = query.from.map(|address| address.0).unwrap_or_default();

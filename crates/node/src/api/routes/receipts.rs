@@ -1,5 +1,6 @@
 //! Confirmed payments: what they did, and proof of it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
@@ -8,14 +9,16 @@ use trellis_client::api::{
     Address, Amount, ErrorCode, OutputInfo, PaymentInfo, PaymentReply, PaymentStatus, ReceiptReply,
     SpentOutput,
 };
+use trellis_ledger::trust::{Change, Roster};
 use trellis_ledger::{Hash, Receipt};
 use trellis_store::index::{IndexError, Origin, Reader};
 use utoipa::IntoParams;
 
-use crate::api::context::Context;
+use crate::api::context::{Api, Context};
 use crate::api::failure::{Failure, InPath, InQuery};
 use crate::api::payment_request::PaymentRequest;
 use crate::api::seals::{enough_seals, own_firm};
+use crate::handle::View;
 
 /// A confirmed payment, decoded
 #[utoipa::path(get, path = "/v1/payments/{id}/details", tag = "payments", params(("id" = Hash, Path)),
@@ -120,9 +123,14 @@ pub(super) async fn receipt(
         Ok((
             receipt.ok_or_else(|| not_in(sequence))?,
             api.roster_after(&view, query.map_after.unwrap_or(sequence - 1))?,
+            query
+                .map_after
+                .is_none()
+                .then(|| roster_of_restart(api, &view, sequence))
+                .flatten(),
         ))
     });
-    let (mut receipt, roster) = unsealed.await?;
+    let (mut receipt, mut roster, restarted) = unsealed.await?;
     if let Some(firm) = query
         .firm
         .as_ref()
@@ -132,7 +140,13 @@ pub(super) async fn receipt(
         return Err(Failure::new(ErrorCode::NotFound, message));
     }
     let firm = query.firm.unwrap_or(own_firm);
-    let seals = enough_seals(&api, &receipt.header, &roster, &firm).await?;
+    let mut seals = enough_seals(&api, &receipt.header, &roster, &firm).await;
+    let restarted = restarted.filter(|it| it.map().firm(&firm).is_some());
+    if let (Err(_), Some(restarted)) = (&seals, restarted) {
+        roster = restarted;
+        seals = enough_seals(&api, &receipt.header, &roster, &firm).await;
+    }
+    let seals = seals?;
     let as_of = seals.sequence;
     receipt.seals = seals.value;
     Ok(Json(ReceiptReply {
@@ -140,6 +154,15 @@ pub(super) async fn receipt(
         receipt,
         trust_map: roster.hash(),
     }))
+}
+
+/// The map that a restart left, if that was the next change after this ledger's map. The survivors close the last ledgers
+/// of the old map, in which they are no quorum.
+fn roster_of_restart(api: &Api, view: &View, sequence: u64) -> Option<Arc<Roster>> {
+    let changes = api.history().map_changes(view.tip.sequence).ok()?;
+    let (header, edit) = changes.iter().find(|it| it.0.sequence >= sequence)?;
+    matches!(edit.change, Change::Restart(_))
+        .then(|| api.roster_after(view, header.sequence).ok())?
 }
 
 async fn ledger_of(api: &Context, id: Hash) -> Result<u64, Failure> {

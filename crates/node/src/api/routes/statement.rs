@@ -107,17 +107,20 @@ fn counterparties(
     Ok(found)
 }
 
-/// For a payer, whom it paid and who else paid. For anyone else, who paid. A joint address or an account stands for its signers.
+/// For a payer, whom it paid and who else paid. For anyone else, who paid. A joint address or an account stands for its own keys.
 fn others_in(payment: PaymentView, owner: PublicKey) -> String {
-    let joint = payment.joint_owners();
     let payers = if let Some(transfer) = payment.transfer() {
         transfer.terms.moves.iter().map(|it| it.from).collect()
     } else if let Some(account) = payment.account() {
         vec![account]
-    } else if joint.is_empty() {
-        payment.signers().collect()
     } else {
+        let (joint, mut sets) = (payment.joint_owners(), payment.key_sets());
+        sets.retain(|set| joint.contains(&set.joint_address()));
+        let is_plain = |key: &PublicKey| sets.iter().all(|set| !set.keys.contains(key));
         joint
+            .into_iter()
+            .chain(payment.signers().filter(is_plain))
+            .collect()
     };
     let is_payer = payers.contains(&owner) || payment.signers().any(|signer| signer == owner);
     let payees = payment
@@ -225,3 +228,7 @@ fn reference(bytes: &[u8]) -> String {
         .filter(is_plain)
         .map_or_else(|| format!("0x{}", hex::encode(bytes)), Into::into)
 }
+
+#[cfg(test)]
+#[path = "../tests/a_statement_names_every_payer.rs"]
+mod tests;
