@@ -8,6 +8,6 @@
 
 **What was tried.** For an edit, a peer must also have been heard in the last 15 s. Counting only peers that have closed the edit's ledger was rejected: some announce their tip only once in a window, so healthy ones would be called absent.
 
-**What it costs, and what is left.** That excludes a node that is frozen or cut off. One whose syncs hang goes on pinging its peers, so the bug is still open.
+**What it costs, and what is left.** That excludes a node that is frozen or cut off. One whose syncs hang goes on pinging its peers, so the bug is still open. The mend left to try is for `Writes::hold` to drop every message of a node that has gone deaf, pings too.
 
 **The test.** `an_edit_does_not_count_on_a_linked_validator_that_has_fallen_silent`, in `replica`.
