@@ -117,7 +117,8 @@ impl Issuer {
             return Ok(false);
         };
         let sent = self.books.details(hash).await?.parse::<Particulars>();
-        let sent = sent.needed("the details of that remittance")?;
+        // Both firms may have lost them for good. The recorded refusal, which no restore loses, is what bars other remittances.
+        let sent = sent.shown();
         Ok(sent.is_some_and(|it| it.details.get(BANK_REFERENCE) != Some(&notice.bank_reference)))
     }
 }
