@@ -91,6 +91,15 @@ for (const kind of Object.keys(TABLES)) {
       assert.deepEqual((await north.call("GET", "/v1/audit/check")).problems, []);
     });
 
+    test("takes a number out of any path, and gives the erased customer no other's entries (bugs 802 and 804)", async () => {
+      const phone = "+12025550166";
+      for (const [id, details] of [["hal", { phone }], ["hal", { phone: null }], ["ida", { phone }]]) await north.addCustomer(id, details);
+      await north.call("PUT", `/v1/customers/${phone}/controls`, { blocked: true });
+      await north.send("PUT", `/v1/treasury/thresholds/${phone}/USD`, {});
+      await north.call("POST", "/v1/customers/hal/erasure", {});
+      assert.doesNotMatch(JSON.stringify(await north.database.query("SELECT DISTINCT action FROM audit")), /hal.controls|12025550166/);
+    });
+
     test("is not repeated by a rebuild over what came later", async () => {
       await north.addCustomer("gus", { name: "Gus Gone" });
       await north.call("POST", "/v1/customers/gus/erasure", {});

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { copyFile, readFile } from "node:fs/promises";
+import { copyFile, readFile, writeFile } from "node:fs/promises";
 import { after, before, describe, test } from "node:test";
 
 import { Firm } from "./firms.js";
@@ -132,6 +132,37 @@ describe("half a database", { concurrency: 4 }, () => {
       }
     });
   }
+
+  test("autovacuum does not keep whole books from being checked (bug 872)", async (t) => {
+    const { firm, database, goOn, load } = await open(t, (annex, name) => startPostgres(annex, name, ["autovacuum_naptime=1"]));
+    const holdToIt = await goOn();
+    await whileStopped(firm, async () => {
+      await load("ALTER TABLE told SET (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1)");
+      await load("INSERT INTO told SELECT number, repeat('x', 1500), '', '', 0 FROM generate_series(1, 20000) AS number; DELETE FROM admission");
+      await eventually("autovacuum is at work", () => database.execute("SELECT 1 FROM pg_locks WHERE relation = 'told'::regclass AND mode = 'ShareUpdateExclusiveLock'"));
+    });
+    await firm.ready();
+    await holdToIt();
+  });
+
+  test("an audit mark in a folder that does not exist yet still shows a restore (bug 849)", async (t) => {
+    const { firm, database, goOn } = await open(t, sqliteFile);
+    await whileStopped(firm, async () => writeFile(firm.config, (await readFile(firm.config, "utf8")).replace(/^audit_mark_file = .*/m, 'audit_mark_file = "marks/audit"')));
+    await firm.ready();
+    const putBack = await database.dump();
+    await goOn();
+    await whileStopped(firm, putBack);
+    await firm.ready();
+    assert.equal((await firm.call("GET", "/v1/audit/check")).intact, false);
+  });
+
+  test("a move to PostgreSQL takes the blocks that wait along (bug 871)", async (t) => {
+    const { firm, database, gateway } = await open(t, sqliteFile);
+    const [server] = await Promise.all([startPostgres(firm.site, "server"), gateway.kill()]);
+    await run("sqlite3", [`${database.location}-flights`, "INSERT INTO owed_blocks VALUES ('1 ann', 'waits')"]);
+    await trellis("gateway", "move", firm.config, server.location);
+    assert.deepEqual(await server.query("SELECT * FROM owed_blocks"), [{ id: "1 ann", body: "waits" }]);
+  });
 
   test("no backup is mixed into books that a gateway has founded in an emptied database", async (t) => {
     const { firm, database, goOn } = await open(t, startPostgres);

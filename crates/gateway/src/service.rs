@@ -235,6 +235,8 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         tasks,
         ..
     } = engine;
+    (books.check_audit_anchor())
+        .map_err(|cause| SetupError::file(&config.audit_mark_file, cause))?;
     let audited = books.audit("gateway", "started", &config.audited()).await;
     audited.map_err(|_| SetupError::Unaudited)?;
     let http = crate::http::client(read_roots(config)?.as_deref())?;

@@ -49,13 +49,24 @@ impl Books {
             .await
     }
 
+    /// A gateway must not start without it.
+    pub fn check_audit_anchor(&self) -> std::io::Result<()> {
+        match self.has_compliance() {
+            true => self.audit_log.chain.open_anchor().map(drop),
+            false => Ok(()),
+        }
+    }
+
     /// Reads the whole log.
     pub async fn check_audit(&self) -> Reply<AuditCheck> {
         self.needs_compliance()?;
         let anchor = self.audit_log.chain.anchor();
         let mut session = self.database.snapshot().await?;
         let (mut head, mut count, mut problems) = (Anchor::default(), 0, Vec::new());
-        if let Some(anchor) = anchor
+        if let Err(error) = &anchor {
+            problems.push(format!("The `audit_mark_file` cannot be read, so the log's end may have been cut off: {error}."));
+        }
+        if let Ok(Some(anchor)) = anchor
             && !has(&mut session, anchor).await?
         {
             problems.push(format!(

@@ -1,7 +1,7 @@
 //! Appending to the audit log's hash chain, and the file that says how far it has come.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -67,7 +67,7 @@ impl AuditLog {
 
 impl Chain {
     pub async fn append(&self, mut entries: Vec<AuditEntry>) -> Result<()> {
-        let mut known = self.anchor();
+        let mut known = self.anchor().unwrap_or_default();
         // The lock is given up after each page, since a gateway that was idle may have many to follow.
         let (mut session, mut head) = loop {
             let mut session = self.database.transaction().await?;
@@ -146,6 +146,9 @@ impl Chain {
 
     /// Other processes may use the same file.
     pub fn open_anchor(&self) -> io::Result<File> {
+        if let Some(folder) = self.anchor.parent().filter(|it| !it.is_dir()) {
+            std::fs::create_dir_all(folder)?;
+        }
         let file = File::options()
             .read(true)
             .write(true)
@@ -155,10 +158,16 @@ impl Chain {
         file.lock().map(|()| file)
     }
 
-    pub fn anchor(&self) -> Option<Anchor> {
-        let mut text = String::new();
-        self.open_anchor().ok()?.read_to_string(&mut text).ok()?;
-        serde_json::from_str(&text).ok()
+    /// `None` before the first entry.
+    pub fn anchor(&self) -> io::Result<Option<Anchor>> {
+        // An auditor may be allowed only to read it.
+        let file = self
+            .open_anchor()
+            .or_else(|error| File::open(&self.anchor).map_err(|_| error));
+        match io::read_to_string(file?)?.as_str() {
+            "" => Ok(None),
+            text => Ok(serde_json::from_str(text)?),
+        }
     }
 
     pub fn set_anchor(&self, (sequence, hash): Anchor) {

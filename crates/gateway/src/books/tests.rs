@@ -443,6 +443,24 @@ async fn books_that_may_be_behind_answer_no_read(mut it: Stage) {
     assert!(!is_refused().await);
 }
 
+async fn an_erasure_covers_details_from_ledgers_that_were_given_up(mut it: Stage) {
+    let (net, model) = (it.net.clone(), it.model.clone());
+    for _ in 0..9 {
+        it.accept(&[]).await;
+    }
+    let kept = it
+        .books
+        .keep_details(&text("ann"), "Ann".into())
+        .await
+        .unwrap();
+    (it.net, it.model) = (net, model);
+    start_over(&it.books).await;
+    catch_up(&it.books, &it.net).await;
+    it.books.end_rebuild().await.unwrap();
+    it.change(Change::Erasure(text("ann"))).await;
+    assert!(it.books.details(kept).await.unwrap().is_erased());
+}
+
 async fn books_on_a_chain_that_was_given_up_stop_and_list_what_is_lost_once_rebuilt(mut it: Stage) {
     it.record(vec![payment("kept", "ann", "ann", usd(1))]).await;
     let mut other = it.net.clone();
@@ -613,6 +631,7 @@ on_both_databases!(
     an_erasure_also_erases_from_a_restored_backup_and_spares_later_details,
     twins_that_take_turns_both_get_their_appends_accepted_and_overdraw_nobody,
     books_that_may_be_behind_answer_no_read,
+    an_erasure_covers_details_from_ledgers_that_were_given_up,
     books_on_a_chain_that_was_given_up_stop_and_list_what_is_lost_once_rebuilt,
     ledgers_that_wait_to_be_saved_are_decided_from_and_saved_as_one,
     a_reader_of_phone_numbers_learns_of_unsaved_customers_and_of_lost_details,

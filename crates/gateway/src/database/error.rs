@@ -10,6 +10,8 @@ const PASSING_SQLSTATES: [&str; 9] = ["08", "25", "40", "53", "55", "57", "58", 
 const PASSING_SQLITE_CODES: [u16; 6] = [5, 6, 7, 10, 13, 15];
 const TLS_HINT: &str = "; a server on another machine must show a certificate for its name. Add ?sslrootcert=FILE to the \
     URL for your own authority, or ?sslmode=disable if you trust the network with the customers' money";
+const SELF_SIGNED_HINT: &str = "; the server shows an authority's certificate as its own. Make it again with \
+    `openssl req -x509 -addext basicConstraints=CA:FALSE -addext subjectAltName=DNS:HOST`, and name that in sslrootcert";
 const FILE_HINT: &str = "; stop the gateway, delete the files beside it whose names end in -wal and -shm, and then copy a \
     backup over it. See docs/gateway/restores.md";
 /// What `books_must_be_admitted` raises, a missing table, and a missing function.
@@ -45,6 +47,9 @@ pub enum DatabaseError {
 fn hint(error: &sqlx::Error) -> &'static str {
     match error {
         sqlx::Error::Tls(_) => TLS_HINT,
+        sqlx::Error::Io(error) if error.to_string().contains("CaUsedAsEndEntity") => {
+            SELF_SIGNED_HINT
+        }
         // That is how a certificate is refused.
         sqlx::Error::Io(error) if error.kind() == std::io::ErrorKind::InvalidData => TLS_HINT,
         sqlx::Error::Database(error) if error.code().as_deref() == Some(SQLITE_CORRUPT) => {

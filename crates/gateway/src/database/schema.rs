@@ -149,11 +149,15 @@ async fn check_key(session: &mut Session, table: &str) -> Result<()> {
     }
 }
 
-/// It gives way before PostgreSQL looks for a deadlock, which it might end by undoing a restore.
+/// It gives way before PostgreSQL looks for a deadlock, which it might end by undoing a restore. But autovacuum gives way only
+/// to one that has waited longer than that.
 async fn lock(session: &mut Session, tables: &[Tallied]) -> Result<()> {
     let names = Vec::from_iter(tables.iter().map(|it| it.0)).join(", ");
     let sql = format!(
-        "SET LOCAL lock_timeout = '500ms'; LOCK posted_head IN EXCLUSIVE MODE; LOCK {names} IN SHARE ROW EXCLUSIVE MODE"
+        "SET LOCAL lock_timeout = '500ms';
+         SELECT set_config('lock_timeout', (setting::int + 2000)::text, true) FROM pg_settings WHERE name = 'deadlock_timeout' AND EXISTS (
+             SELECT FROM pg_locks JOIN pg_database ON oid = database WHERE datname = current_database() AND mode = 'ShareUpdateExclusiveLock');
+         LOCK posted_head IN EXCLUSIVE MODE; LOCK {names} IN SHARE ROW EXCLUSIVE MODE"
     );
     session.script(&sql).await.map(drop)
 }

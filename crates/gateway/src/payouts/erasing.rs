@@ -6,7 +6,7 @@ use trellis_books::Credential;
 use trellis_books::records::PayoutAction;
 
 use super::Payouts;
-use crate::error::Reply;
+use crate::error::{ErrorCode, Reply};
 use crate::model::PayoutStatus::{AwaitingApproval, Paused, Pausing, Running};
 use crate::model::check_id;
 
@@ -24,8 +24,14 @@ impl Payouts {
         for status in [AwaitingApproval, Running, Pausing, Paused] {
             let first = || self.books.payouts(Some(customer), Some(status), None, 1);
             while let Some(payout) = first().await?.payouts.pop() {
-                self.steer(&payout.id, token, PayoutAction::Cancel, None)
-                    .await?;
+                match self
+                    .steer(&payout.id, token, PayoutAction::Cancel, None)
+                    .await
+                {
+                    // It has just ended by itself.
+                    Err(error) if error.code == ErrorCode::NoLongerOpen => {}
+                    cancelled => _ = cancelled?,
+                }
             }
         }
         Ok(())

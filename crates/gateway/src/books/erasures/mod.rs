@@ -60,9 +60,17 @@ pub async fn begin(session: &mut Session, erased: &[(Text, u64)]) -> Result<()> 
 }
 
 /// For books that have been rebuilt. A restarted network uses the numbers of its lost ledgers again, perhaps for a new erasure.
+/// That must cover the details that were written in them. And nobody can erase a customer who existed only there.
 pub async fn forget_those_of_lost_ledgers(session: &mut Session) -> Result<()> {
-    let sql = "DELETE FROM finished_erasures WHERE ledger > (SELECT ledger FROM posted_head)";
-    session.execute(sql, vec![]).await
+    let last = "(SELECT ledger FROM posted_head)";
+    let sql = format!(
+        "DELETE FROM finished_erasures WHERE ledger > {last};
+         UPDATE personal_details SET ledger = {last} WHERE ledger > {last};
+         DELETE FROM personal_details WHERE customer IN (
+             SELECT id FROM former_rows AS former WHERE source = 'posted_customers'
+             AND NOT EXISTS (SELECT 1 FROM posted_customers AS present WHERE present.id = former.id))"
+    );
+    session.script(&sql).await.map(drop)
 }
 
 impl Books {

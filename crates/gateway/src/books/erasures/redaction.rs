@@ -72,10 +72,13 @@ impl Subject {
                 .into_owned()
         };
         let is_about = matches!(&path[..], [_, _, kind, name, ..] if kind == "customers" && self.is_named(&decoded(name)));
-        if is_about {
-            path[3].clone_from(&self.id);
-            entry.action = path.join("/");
+        // A number may have been another customer's by then, so the id cannot take its place.
+        for part in &mut path {
+            if decoded(part) != self.id && self.is_named(&decoded(part)) {
+                *part = ERASED.into();
+            }
         }
+        entry.action = path.join("/");
         if let Some((route, query)) = entry.action.split_once('?') {
             entry.action = format!("{route}?{}", self.redact_query(query));
         }
@@ -172,7 +175,6 @@ impl Subject {
             let is_party = PARTIES.contains(&&**field) && !(goes_abroad && field == "to");
             if is_party && value.as_str().is_some_and(|it| self.is_named(it)) {
                 is_about = true;
-                // The number may have been another customer's by then, so the id cannot take its place.
                 if *value != self.id {
                     *value = ERASED.into();
                 }

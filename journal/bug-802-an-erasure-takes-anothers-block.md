@@ -1,0 +1,13 @@
+# Bug 802: an erasure gave another customer's block to the erased one
+
+**Found by** an independent test of a recorded cluster.
+
+**How it showed.** A number went from Ann to Bob, and Bob was blocked by it. After Ann was erased, the audit log said that she was blocked.
+
+**The cause.** The erasure put her id in place of any number that she had ever had.
+
+**The fix.** The number becomes `(erased)`, as it does in a body.
+
+**What it costs.** Bob's entry no longer says whom it blocked. The log cannot tell who had a number when, since a `PUT` in it may have failed. The account's records still have the block.
+
+**The test** is "takes a number out of any path, and gives the erased customer no other's entries", in `tests/gateway/erasure.test.js`.

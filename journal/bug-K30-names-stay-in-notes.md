@@ -1,0 +1,13 @@
+# Bug K30: an erasure left names and local numbers in notes
+
+**Found by** the test of bug 210.
+
+**How it showed.** A name, or a number without its country code, stayed in a note or a reason in the audit log.
+
+**The cause.** The erasure knew only whole numbers.
+
+**The fix.** It takes out every note on the customer's reviews, and any note or reason with all words of one of its names, or the last seven digits of one of its numbers.
+
+**What it costs.** A note about a namesake goes too. A nickname or half a name in a note about somebody else stays.
+
+**The test** is "go from what staff typed", in `tests/gateway/lost_or_erased.test.js`.
