@@ -185,6 +185,15 @@ impl Database {
         self.is_salvage
     }
 
+    /// For a gateway that is starting, which opens the database more than once. SQLite's log would be deleted in between, and
+    /// all tables then checked again.
+    pub(crate) async fn keep_log(&self) -> Result<()> {
+        match &self.place {
+            Place::File(file) => file.keep_log().await,
+            Place::Server => Ok(()),
+        }
+    }
+
     /// For checking it.
     pub fn unguarded(&self) -> Database {
         Database {
@@ -338,9 +347,6 @@ impl Database {
     ) -> Result<(Session, Option<String>)> {
         if self.is_guarded {
             self.guard.check()?;
-        }
-        if let Place::File(file) = &self.place {
-            file.keep_log().await?;
         }
         let (mut session, given) = match Session::open(pool, begin, time_limit).await {
             Err(error) if self.is_guarded && error.is_unadmitted() => {

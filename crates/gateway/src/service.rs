@@ -206,6 +206,7 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
 
 async fn start_patiently(config: &Config) -> Result<(Engine, Certificates), SetupError> {
     let start = async || {
+        Database::new(&config.database)?.keep_log().await?;
         upgrade_books(config, IfInDoubt::Refuse).await?;
         let mut engine = Engine::start(config).await?;
         let certificates = add_services(config, &mut engine).await?;
