@@ -120,6 +120,12 @@ for (const [kind, own, other] of [["PostgreSQL", "north", "east"], ["SQLite", "e
       assert.equal((await firm.send("GET", "/v1/payments?first_day=2027-02-01&last_day=2027-01-01")).status, 400);
     });
 
+    test("a search by a phone number finds no payment whose key is its holder's id", async () => {
+      await Promise.all([firm.addCustomer("gus", {}, { USD: "1" }), firm.addCustomer("hal"), firm.addCustomer("1001", { phone: "+12025550166" })]);
+      await firm.settle("/v1/payments", { from: "gus", to: "hal", amount: "1", asset: "USD" }, { key: "1001" });
+      assert.deepEqual((await firm.call("GET", "/v1/payments?search=%2B12025550166")).payments, []);
+    });
+
     test("the two sides of a transfer have references of their own in statements, which stay the same", async () => {
       await Promise.all([firm.addCustomer("dee", {}, { USD: "2" }), firm.addCustomer("eve")]);
       await firm.settle("/v1/payments", { from: "dee", to: "eve", amount: "1", asset: "USD" });

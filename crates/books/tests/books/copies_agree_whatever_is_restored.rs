@@ -412,6 +412,8 @@ fn allow_held_credits(it: &mut Process) {
         .rows()
         .filter(|it| it.is_open());
     it.requests.extend(held.map(|review| {
+        assert_eq!(review.customer, text("bob"), "nobody else is ever blocked");
+        assert!(matches!(review.of, Reviewed::Credit { .. }));
         Request::Verdict(Verdict {
             review: review.id.clone(),
             state: ReviewState::Allowed,

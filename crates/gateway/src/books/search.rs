@@ -64,6 +64,9 @@ struct Sought {
     addresses: Vec<PublicKey>,
     /// The personal details that have one of `texts` as their payee.
     details: HashSet<Hash>,
+    /// The customers who have one of `texts` as their number. Their ids mean nothing at another firm, or as a key.
+    holders: Vec<String>,
+    holders_details: HashSet<Hash>,
 }
 
 impl Books {
@@ -83,17 +86,12 @@ impl Books {
         let customer = self.id_sought(&filter.customer).await?;
         let read = |text: &str| check_text("a search", trimmed(text)).map(|()| readings(text));
         let firms = filter.firm.as_deref().map(read).transpose()?;
-        let mut texts = filter.search.as_deref().map(read).transpose()?;
-        if let Some(texts) = &mut texts {
-            // A record names a payee of this firm by its id, however the request did.
-            let holders = self
-                .phone_owners(texts.iter().filter(|it| is_phone(it)).collect())
-                .await?;
-            texts.extend(holders.into_values());
-        }
+        let texts = filter.search.as_deref().map(read).transpose()?;
+        let phones = texts.iter().flatten().filter(|it| is_phone(it)).collect();
+        let holders = Vec::from_iter(self.phone_owners(phones).await?.into_values());
         let mut session = self.database.snapshot().await?;
         let sought = match texts {
-            Some(texts) => Some(Sought::new(&mut session, texts).await?),
+            Some(texts) => Some(Sought::new(&mut session, texts, holders).await?),
             None => None,
         };
         let ids = match &sought {
@@ -101,7 +99,9 @@ impl Books {
             None => None,
         };
         let is_wanted = |it: &Answered| {
-            sought.as_ref().is_none_or(|sought| sought.is_in(it))
+            sought
+                .as_ref()
+                .is_none_or(|sought| sought.is_in(it, self.firm()))
                 && (firms.as_ref())
                     .is_none_or(|firms| firms.iter().any(|firm| other_firm(it) == Some(firm)))
         };
@@ -146,15 +146,17 @@ impl Books {
                 .iter()
                 .filter_map(|it| Text::new(it.as_str()).ok()),
         );
-        let may_be_more =
-            !(sought.hashes.is_empty() && sought.addresses.is_empty() && sought.details.is_empty())
-                || sought.texts.iter().any(|it| {
-                    self.roster()
-                        .map()
-                        .firm(crate::firm_name::sponsor_of(it))
-                        .is_some()
-                })
-                || !find::<Customer>(session, &names).await?.is_empty();
+        let may_be_more = !(sought.hashes.is_empty()
+            && sought.addresses.is_empty()
+            && sought.details.is_empty()
+            && sought.holders.is_empty())
+            || sought.texts.iter().any(|it| {
+                self.roster()
+                    .map()
+                    .firm(crate::firm_name::sponsor_of(it))
+                    .is_some()
+            })
+            || !find::<Customer>(session, &names).await?.is_empty();
         let ids = sought
             .texts
             .iter()
@@ -179,33 +181,27 @@ impl PaymentFilter {
 }
 
 impl Sought {
-    async fn new(session: &mut Session, mut texts: Vec<String>) -> database::Result<Sought> {
+    async fn new(
+        session: &mut Session,
+        mut texts: Vec<String>,
+        holders: Vec<String>,
+    ) -> database::Result<Sought> {
         texts.sort();
         texts.dedup();
-        let has = session.either("strpos", "instr");
-        let sql = format!("SELECT id, details FROM personal_details WHERE {has}(details, $1) > 0");
-        let mut details = HashSet::new();
-        for text in &texts {
-            let field = format!("\"to\":{}", serde_json::json!(text));
-            for (id, told) in session
-                .query::<(String, String)>(&sql, vec![field.as_str().into()])
-                .await?
-            {
-                let is_payee = serde_json::from_str(&told)
-                    .is_ok_and(|it: Particulars| it.to.as_ref() == Some(text));
-                details.extend(id.parse::<Hash>().ok().filter(|_| is_payee));
-            }
-        }
+        let details = details_that_name(session, &texts).await?;
+        let holders_details = details_that_name(session, &holders).await?;
         let addresses = texts.iter().filter_map(|it| it.parse::<Address>().ok());
         Ok(Sought {
             hashes: texts.iter().filter_map(|it| it.parse().ok()).collect(),
             addresses: addresses.map(|it| it.0).collect(),
             texts,
             details,
+            holders,
+            holders_details,
         })
     }
 
-    fn is_in(&self, Answered { id, answer, .. }: &Answered) -> bool {
+    fn is_in(&self, Answered { id, answer, .. }: &Answered, own_firm: &str) -> bool {
         let is = |text: &str| self.texts.iter().any(|it| it == text);
         let (progress, is_named) = match answer {
             Answer::Refused(_) | Answer::Intent(_) => return false,
@@ -213,7 +209,12 @@ impl Sought {
             Answer::Trade(trade, progress) => (progress, is(trade.firm.as_str())),
             Answer::Order(order, progress) => {
                 let is_payee = match &order.to {
-                    Destination::Customer(payee) => is(payee.as_str()),
+                    Destination::Customer(payee) => {
+                        is(payee.as_str()) || self.holders.iter().any(|it| it == payee.as_str())
+                    }
+                    Destination::Remittance { firm } if firm.as_str() == own_firm => order
+                        .details
+                        .is_some_and(|it| self.holders_details.contains(&it)),
                     Destination::Address(owner) | Destination::Freeze { owner, .. } => {
                         self.addresses.contains(owner)
                     }
@@ -228,6 +229,28 @@ impl Sought {
             || self.hashes.contains(&progress.ledger_payment)
             || ids.any(|it| it == id.to_string())
     }
+}
+
+/// The personal details that have one of `payees` as their payee.
+async fn details_that_name(
+    session: &mut Session,
+    payees: &[String],
+) -> database::Result<HashSet<Hash>> {
+    let has = session.either("strpos", "instr");
+    let sql = format!("SELECT id, details FROM personal_details WHERE {has}(details, $1) > 0");
+    let mut details = HashSet::new();
+    for text in payees {
+        let field = format!("\"to\":{}", serde_json::json!(text));
+        for (id, told) in session
+            .query::<(String, String)>(&sql, vec![field.as_str().into()])
+            .await?
+        {
+            let is_payee = serde_json::from_str(&told)
+                .is_ok_and(|it: Particulars| it.to.as_ref() == Some(text));
+            details.extend(id.parse::<Hash>().ok().filter(|_| is_payee));
+        }
+    }
+    Ok(details)
 }
 
 fn other_firm(answered: &Answered) -> Option<&str> {

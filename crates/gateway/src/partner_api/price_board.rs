@@ -109,6 +109,7 @@ mod tests {
             );
             board.show(PriceList { changed, prices }, ledger, close_time_ms);
         }
+        assert!(board.honours(0, 1, |it| it.rate == 2));
         board.honours(0, 1, |it| it.rate == 1)
     }
 
