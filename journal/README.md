@@ -155,6 +155,12 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [back-office-for-clerks](back-office-for-clerks.md) | Give each payment a page, and put the audit log in words |
 | [reloading-and-deploying](reloading-and-deploying.md) | What SIGHUP reloads, and how the files that deploy a gateway are checked |
 | [reconciling-a-million](reconciling-a-million.md) | Ask a node about a thousand customers at once |
+| [the-present-and-grounds](the-present-and-grounds.md) | The writer refuses only from books that have a ledger from after the request, and checks again all that the caller went by |
+| [telling-whole-books-from-half-a-restore](telling-whole-books-from-half-a-restore.md) | Keep a tally of each table, and use a database only while they match |
+| [lost-and-erased-details](lost-and-erased-details.md) | Personal details are present, lost or erased, and their type says which |
+| [the-keys-of-forms](the-keys-of-forms.md) | A form's idempotency key follows from what it orders |
+| [numbering-a-file-after-its-edit](numbering-a-file-after-its-edit.md) | Only the newest `gateway.toml` decides the policy |
+| [tools-check-before-they-destroy](tools-check-before-they-destroy.md) | The upgrade and `rebuild` check before they change anything |
 
 ## Testing and documents
 
@@ -177,6 +183,9 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [accounts-second-implementation](accounts-second-implementation.md) | Replay accounts in Go and verify them in the SDK, from the text alone |
 | [gateways-in-the-lab](gateways-in-the-lab.md) | The lab runs real gateways and databases, and checks each answer against a replay of the accounts |
 | [a-back-end-from-the-book](a-back-end-from-the-book.md) | No decision: what a newcomer tripped over in payouts and merchants |
+| [pinning-posting](pinning-posting.md) | Store logs as 0.2.0 wrote them, and pin what posting makes of them |
+| [independent-tests-after-0.2.0](independent-tests-after-0.2.0.md) | What each independent test covered and found, and the leads that are left |
+| [what-the-mends-cost](what-the-mends-cost.md) | Keep the checks on a payment's path, which take the p99 within a firm from 1.1 to 2.1 s |
 
 ## Bugs
 
@@ -359,6 +368,244 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [210 and 211](bug-210-and-211-erasing-too-little-and-too-much.md) | An erasure took too little from the audit log, and a rebuild too much |
 | [220](bug-220-a-removed-token-still-worked.md) | A removed token still worked |
 | [240](bug-240-slow-recalls.md) | Remittances took 20 s after a restore |
+| [301](bug-301-a-backup-beside-an-old-log.md) | An SQLite backup beside an old log paid keys again |
+| [302](bug-302-a-parallel-restore-pays-twice.md) | A parallel restore paid keys twice |
+| [303](bug-303-a-slow-restore-loses-a-verdict.md) | A slow restore lost a verdict |
+| [304](bug-304-a-slow-restore-loses-a-capture.md) | A slow restore lost a confirmed capture |
+| [305](bug-305-back-redeemed-twice.md) | Back and a second press redeemed twice |
+| [306](bug-306-back-refunded-twice.md) | Back and a second press refunded twice |
+| [307](bug-307-a-waiting-refund-was-hidden.md) | A refund that waited was hidden, and paid twice |
+| [308](bug-308-a-stalled-redemption-was-hidden.md) | A redemption in a stall was hidden, and paid twice |
+| [309](bug-309-a-held-remittance-paid-the-next-holder.md) | A held remittance paid a number's next holder |
+| [310](bug-310-a-sibling-desk-took-a-remittance.md) | A desk with the sender's sponsor took its remittance |
+| [311](bug-311-a-token-paid-the-next-owner.md) | A payee token paid a number's next owner |
+| [312](bug-312-a-desk-traded-at-an-old-price.md) | A desk traded at an old price |
+| [313](bug-313-an-earlier-change-dropped-a-block.md) | An earlier change dropped a block |
+| [314](bug-314-a-frozen-customer-paid.md) | A frozen customer paid |
+| [315](bug-315-a-revoked-tokens-payments-passed-its-limit.md) | A revoked token's held payments passed its limit |
+| [316](bug-316-a-thousands-point-paid-a-thousandth.md) | A point between thousands paid a thousandth |
+| [317](bug-317-a-comma-in-an-amount-paid-its-first-digits.md) | A comma in an amount paid its first digits |
+| [318](bug-318-a-ditto-mark-swallowed-a-row.md) | A ditto mark swallowed a row |
+| [319](bug-319-a-completed-redemption-was-refunded.md) | A completed redemption was refunded |
+| [320](bug-320-the-sdk-pays-a-changed-order.md) | The SDK paid an order that its caller had since changed |
+| [321](bug-321-a-key-shares-the-callers-buffer.md) | A key shared its caller's buffer |
+| [322](bug-322-a-restored-wallet-with-a-draft-pays-a-key-twice.md) | A restored wallet paid a key twice after a draft or a `resume` |
+| [323](bug-323-another-networks-node-makes-a-restored-wallet-pay-again.md) | Another network's node made a restored wallet pay again |
+| [324](bug-324-a-moved-archive-loses-pruned-ledgers.md) | A moved archive lost ledgers |
+| [325](bug-325-an-absent-mount-becomes-the-archive.md) | An empty mount point became the archive |
+| [326](bug-326-a-twin-with-no-webhook-dropped-events.md) | A twin with no webhook dropped the other's events |
+| [327](bug-327-a-late-upgrade-credits-deposits-twice.md) | A late upgrade hung, and then credited deposits twice |
+| [328](bug-328-a-late-upgrade-loses-payments.md) | A late upgrade lost the payments from upgraded firms |
+| [329](bug-329-a-sweep-after-a-change-of-seed.md) | A sweep after a change of seed credited nobody |
+| [330](bug-330-forgotten-keys-pay-after-the-upgrade.md) | Keys that an image had forgotten paid after the upgrade |
+| [331](bug-331-a-cancelled-payout-pays-after-a-rebuild.md) | A cancelled payout paid on after a rebuild |
+| [332](bug-332-a-deposit-to-a-lost-address.md) | A deposit was lost with a change of seed that was given up |
+| [333](bug-333-an-upgrade-with-the-wrong-database.md) | An upgrade with the wrong database lost the books |
+| [334](bug-334-a-part-of-a-name-took-a-remittance.md) | A part of a name took another person's remittance |
+| [335](bug-335-a-fee-became-a-redemption.md) | A customer's remittance was claimed as a redemption |
+| [336](bug-336-a-bank-reference-paid-twice.md) | One bank reference in two spellings paid twice |
+| [337](bug-337-anyone-spends-a-payment-to-the-zero-key.md) | Anyone could spend a payment to the key of all zeros |
+| [338](bug-338-an-admin-takes-what-was-paid-before-the-opening.md) | A sponsor's admin could take what was paid to an account before its opening |
+| [401](bug-401-a-rule-that-was-taken-back.md) | A rule that was taken back came into force |
+| [402](bug-402-a-twin-without-the-seed.md) | A twin without the seed was ready, and gave out retired addresses |
+| [403](bug-403-a-revoked-token-after-the-upgrade.md) | A revoked token paid after the upgrade |
+| [404](bug-404-an-erasure-misses-old-webhooks.md) | An erasure missed the webhooks from before the upgrade |
+| [405](bug-405-an-overtaken-edit-undoes-a-revocation.md) | A twin's overtaken edit undid a revocation |
+| [406](bug-406-a-revoked-token-works-at-a-twin.md) | A revoked token worked at a twin |
+| [407](bug-407-a-revoked-tokens-orders-went-on.md) | A revoked token's orders went on |
+| [408](bug-408-a-struck-partner-stays.md) | A struck partner stayed a partner |
+| [409](bug-409-a-failed-reload-brings-a-token-back.md) | A failed reload brought a token back |
+| [410](bug-410-a-sponsor-read-remittances.md) | A sponsor read its firm's remittances |
+| [411](bug-411-erased-details-come-back.md) | Erased details came back |
+| [412](bug-412-back-lifted-a-block.md) | Back and Save lifted a colleague's block |
+| [413](bug-413-an-old-form-lifted-a-block.md) | An old form lifted a later block |
+| [414](bug-414-a-payout-writes-an-erased-name.md) | An erased payer's payout wrote its name back |
+| [415](bug-415-the-pay-scope-ended-a-funding.md) | The scope `pay` ended a funding |
+| [416](bug-416-a-receipt-showed-other-payments.md) | A receipt showed other customers' payments |
+| [417](bug-417-a-refund-is-screened-without-its-sender.md) | A refund was screened without its sender |
+| [418](bug-418-one-remittance-tried-many-names.md) | One remittance tried many names |
+| [419](bug-419-a-restored-beneficiary.md) | A partner can rewrite a restored beneficiary (open) |
+| [420](bug-420-a-start-during-a-restore-revives-a-token.md) | A start during a restore brought a revoked token back |
+| [421](bug-421-a-restart-forgot-a-block.md) | A restart forgot a waiting block |
+| [422](bug-422-a-lost-disk-opens-the-api.md) | A lost disk opened the API |
+| [423](bug-423-the-databases-authority-is-not-pinned.md) | The database's authority was not pinned |
+| [424](bug-424-a-slip-logs-a-secret.md) | A slip in the settings logged their secrets |
+| [425](bug-425-a-reply-that-was-no-verdict-allowed-a-payment.md) | A reply that was no verdict allowed a payment |
+| [501](bug-501-a-limit-was-spent-twice-after-midnight.md) | A daily limit was spent twice after midnight |
+| [502](bug-502-a-confirmed-deposit-was-refused.md) | A confirmed deposit was refused as insufficient funds |
+| [503](bug-503-a-put-after-a-restore-drops-the-phone.md) | A PUT after a restore dropped the phone number |
+| [504](bug-504-a-restore-breaks-the-audit-chain.md) | A restore broke the audit chain |
+| [505](bug-505-rebuild-lists-no-lost-credits.md) | `rebuild` did not list lost credits |
+| [506](bug-506-a-gateway-showed-ledgers-that-were-given-up.md) | A running gateway showed ledgers that were given up |
+| [507](bug-507-an-older-backup-gives-false-history.md) | A backup from before the upgrade gave a false history |
+| [508](bug-508-a-refund-of-an-old-payment.md) | A refund of a payment from before the upgrade went wrong |
+| [509](bug-509-a-lagging-sender-declined-a-refund.md) | A sender that lagged declined a true refund |
+| [510](bug-510-a-lagging-copy-refused-a-remittance.md) | A copy that lagged refused a remittance for good |
+| [511](bug-511-lost-details-pass-for-none.md) | Lost details passed for none between partners |
+| [512](bug-512-a-repeated-offer-named-another.md) | A repeated offer named the wrong beneficiary |
+| [513](bug-513-a-held-remittance-looks-like-a-payment.md) | A restore showed a held remittance as a plain payment |
+| [514](bug-514-a-repeat-passed-for-a-second-refund.md) | A repeat passed for a second refund |
+| [515](bug-515-a-waiting-block-was-not-shown.md) | A block that waited was shown as no block |
+| [516](bug-516-an-allowed-payment-looked-paid.md) | An allowed payment that failed looked paid |
+| [517](bug-517-a-held-credit-was-unmarked.md) | A held credit read like an allowed one |
+| [518](bug-518-a-payments-page-lacked-its-refund.md) | A payment's page lacked its reference and its refund |
+| [519](bug-519-audit-searches-missed-entries.md) | Searches of the audit log missed entries |
+| [520](bug-520-a-failed-form-had-no-key.md) | A failed form's entry in the audit log had no key |
+| [521](bug-521-a-search-by-reference-missed.md) | A search by reference missed |
+| [522](bug-522-a-search-by-phone-missed.md) | A search by the payee's phone number missed |
+| [523](bug-523-the-webhooks-page-had-wrong-amounts.md) | The list of webhooks had wrong amounts |
+| [524](bug-524-a-blocked-customer-took-remittances.md) | The directory said that a blocked customer takes remittances |
+| [525](bug-525-an-erasure-is-shown-as-a-loss.md) | An erasure was shown as a loss in a restore |
+| [526](bug-526-a-redemption-had-two-amounts.md) | A partly refunded redemption had two amounts |
+| [527](bug-527-a-short-desk-was-blamed-on-the-payer.md) | A desk's lack of money was blamed on the payer |
+| [528](bug-528-a-late-cancel-changed-a-completed-payout.md) | A late cancellation changed a completed payout |
+| [529](bug-529-a-request-hid-its-verdict.md) | A paid request read the same whether its money was allowed or refused |
+| [530](bug-530-a-balance-passed-its-threshold-unreported.md) | A balance passed its threshold unreported |
+| [531](bug-531-a-position-with-itself.md) | Net positions listed the firm itself |
+| [532](bug-532-a-balance-from-another-network.md) | Wallets showed another network's balance |
+| [533](bug-533-the-sdk-passes-an-altered-gateway-receipt.md) | The SDK passed an altered gateway receipt |
+| [534](bug-534-a-lying-node-refused-funds-of-the-genesis.md) | A lying node caused a refusal of funds from the genesis |
+| [535](bug-535-a-thawed-customer-was-refused.md) | A thawed customer was refused as frozen |
+| [536](bug-536-yesterdays-spending-refused-a-payment.md) | Yesterday's spending refused today's payment |
+| [537](bug-537-a-lagging-copy-shows-an-old-balance.md) | A lagging copy shows an old balance |
+| [538](bug-538-a-lone-gateway-took-itself-for-a-rival.md) | A lone gateway took itself for a rival |
+| [539](bug-539-a-webhook-changed.md) | A webhook came again with another body |
+| [540](bug-540-a-receipt-with-a-misspelt-record-is-valid.md) | A receipt with a misspelt record was valid |
+| [541](bug-541-a-held-redemption-was-called-paid.md) | A held redemption was called `already_paid` |
+| [542](bug-542-a-restore-of-all-history-restores-none.md) | `archive restore --all-history` restored none |
+| [543](bug-543-an-index-without-its-budget-denies-a-payment.md) | Indexes that had lost their budget denied a confirmed payment |
+| [544](bug-544-an-archive-without-its-ledgers-is-called-sound.md) | An archive without its ledgers was called sound |
+| [545](bug-545-a-node-outlives-a-fork.md) | A node outlives a fork |
+| [546](bug-546-a-letter-with-a-stroke.md) | A letter with a stroke declined a payout |
+| [547](bug-547-a-cut-report-passed-for-whole.md) | A report that was cut short passed for whole |
+| [548](bug-548-a-trunk-zero-made-another-number.md) | A trunk zero made another phone number |
+| [549](bug-549-a-statement-shows-two-references-alike.md) | A statement showed two references alike |
+| [601](bug-601-a-start-during-a-restore-founds-books.md) | A start during a restore founded a second set of books |
+| [602](bug-602-wind-up-with-a-key-prefix.md) | `wind-up` paid nobody at a firm with a key prefix |
+| [603](bug-603-a-misnumbered-seed.md) | A misnumbered seed stranded deposits |
+| [604](bug-604-rebuild-after-a-lost-opening.md) | `rebuild` failed for good if the account's opening was given up |
+| [605](bug-605-rebuild-hangs-in-silence.md) | `rebuild` emptied the books, and hung in silence |
+| [606](bug-606-slow-screening-never-settled.md) | An exchange with slow screening never settled |
+| [607](bug-607-a-desk-held-up-plain-rows.md) | A desk that was down held up rows that did not need it |
+| [608](bug-608-waiting-payouts-stopped-all-others.md) | Payouts to a firm that was down stopped all others |
+| [609](bug-609-a-restored-row-was-never-screened.md) | A restored row was never screened |
+| [610](bug-610-a-refused-funding-never-ended.md) | A refused funding awaited its issuer for ever |
+| [611](bug-611-an-erased-payers-payout-ran-for-ever.md) | An erased payer's payout ran for ever |
+| [612](bug-612-a-row-that-was-turned-away-never-ended.md) | A row that a partner turned away was sent for ever |
+| [613](bug-613-a-cosigned-draft-locks-the-desks-money.md) | A padded draft locked a desk's money |
+| [614](bug-614-an-old-unanswered-payment-locks-a-wallet.md) | One unanswered payment locked a wallet |
+| [615](bug-615-a-cancelled-exchange-locks-its-other-inputs.md) | A cancelled exchange locked its other inputs |
+| [616](bug-616-a-bad-signature-locks-the-wallets-money.md) | A bad signature locked a wallet |
+| [617](bug-617-a-byte-order-mark-breaks-the-sdks-receipts.md) | A byte order mark broke the SDK's receipts |
+| [618](bug-618-an-order-that-cannot-be-signed-hangs-the-wallet.md) | An order that could not be signed hung the wallet |
+| [619](bug-619-a-silent-desk-hangs-the-senders-wallet.md) | A silent desk hung the sender's wallet |
+| [620](bug-620-a-late-restore-mixes-with-new-books.md) | A late restore mixed with new books |
+| [621](bug-621-a-lying-node-held-up-refusals.md) | A lying node held up refusals for ever |
+| [622](bug-622-a-refused-redemption-showed-nothing.md) | A refused redemption awaited an issuer that had no order |
+| [623](bug-623-a-new-number-stopped-a-restored-payout.md) | A payee's new number stops a restored payout (open) |
+| [624](bug-624-revoking-the-last-token-keeps-the-node-from-starting.md) | Revoking the last token kept a node from starting |
+| [625](bug-625-a-hung-archive-blocks-other-reads.md) | A hung archive blocked other reads |
+| [626](bug-626-a-snapshot-skips-the-proofs-of-changes.md) | A snapshot skips the proofs of changes |
+| [627](bug-627-a-payment-confirmed-by-a-restart-gets-no-receipt.md) | A payment that a restart confirmed got no receipt |
+| [628](bug-628-a-bad-sector-keeps-a-node-down.md) | A bad sector kept a node down |
+| [629](bug-629-a-far-node-never-catches-up-on-appends.md) | A far node never caught up on appends |
+| [630](bug-630-skipped-ledgers-of-settlements-never-come.md) | Skipped ledgers of settlements never came |
+| [631](bug-631-a-frozen-disk-holds-clients.md) | A frozen disk held clients |
+| [632](bug-632-a-sigterm-is-lost.md) | A SIGTERM was lost while the store was reopened |
+| [633](bug-633-a-needed-node-without-its-disk-halts-the-network.md) | A needed node without its disk halts the network |
+| [634](bug-634-a-node-three-links-away-never-serves.md) | A node three links away never serves |
+| [635](bug-635-damaged-outputs-are-mended-one-at-a-time.md) | Damaged outputs are mended one at a time |
+| [636](bug-636-a-stalled-firm-stays-stalled-after-its-partner-is-expelled.md) | A stalled firm stays stalled after its partner is expelled |
+| [637](bug-637-a-stalled-firm-never-learns-its-partners-new-key.md) | A stalled firm never learns its partners new key |
+| [638](bug-638-a-gateway-behind-nginx-cannot-pay.md) | A gateway behind nginx could not pay |
+| [639](bug-639-a-publication-stops-the-books.md) | A publication stopped the books |
+| [640](bug-640-idle-connections-keep-payments-out.md) | Idle connections kept payments out |
+| [641](bug-641-a-slow-login-keeps-the-database-away.md) | A slow login kept the database away |
+| [642](bug-642-a-token-that-hiccups-is-called-a-wrong-key.md) | A hardware token's hiccup was called a wrong key |
+| [643](bug-643-a-start-without-its-database-ends-for-good.md) | A start while the database was being replaced ended for good |
+| [701](bug-701-a-replay-skipped-taken-events.md) | A replay skipped events that had been taken |
+| [702](bug-702-one-slow-webhook-held-up-others.md) | One slow webhook held up others |
+| [703](bug-703-a-twin-without-nodes-said-ready.md) | A twin without nodes said that it was ready |
+| [704](bug-704-a-reply-waited-18-seconds.md) | A reply waited 18 seconds |
+| [705](bug-705-commands-leave-no-audit-entry.md) | Commands left no entry in the audit log |
+| [706](bug-706-wind-up-voids-holds.md) | `wind-up` voided holds without a word |
+| [707](bug-707-a-new-partners-rows-fail.md) | A reload failed a new partner's rows |
+| [708](bug-708-a-silent-partner-held-a-remittance.md) | A silent partner held a remittance for 20 s |
+| [709](bug-709-an-erased-name-stays-in-the-file.md) | An erased name stayed in SQLite's file |
+| [710](bug-710-the-suspense-customer-had-no-pages.md) | The suspense customer could not be opened |
+| [711](bug-711-a-refund-form-stayed-refused.md) | A refund form stayed refused after Back |
+| [712](bug-712-a-double-click-replayed-twice.md) | A double click replayed a webhook twice |
+| [713](bug-713-a-reason-of-spaces.md) | A reason of spaces was accepted |
+| [714](bug-714-a-desk-traded-above-its-bounds.md) | A desk traded above its bounds |
+| [715](bug-715-a-cancelled-row-stayed-in-the-reviews.md) | A cancelled row stayed in the reviews |
+| [716](bug-716-a-funding-flooded-the-audit-log.md) | An open funding flooded the audit log |
+| [717](bug-717-a-statement-lacked-references.md) | A statement lacked references from other firms |
+| [718](bug-718-the-help-omits-a-scope.md) | The help omitted the scope `treasury` |
+| [719](bug-719-a-desks-reference-is-dropped.md) | A desk's reference was dropped |
+| [720](bug-720-dust-as-the-baton-refuses-a-funded-order.md) | Dust as the baton refuses a funded order |
+| [721](bug-721-a-url-used-up-allowances.md) | Whoever held a partner's URL could use up the sender's allowances |
+| [722](bug-722-a-struck-desk-prices-refunds.md) | A struck desk still priced refunds |
+| [723](bug-723-a-restore-drops-an-answered-replay.md) | A restore drops a replay that was answered (open) |
+| [724](bug-724-a-revoked-certificate-passes-ready.md) | A revoked certificate passes ready |
+| [725](bug-725-a-retried-row-fails-at-its-first-lapse.md) | A retried row fails at its first lapse (open) |
+| [726](bug-726-a-restore-crosses-a-restart-that-it-was-not-given.md) | A restore crosses a restart that it was not given |
+| [727](bug-727-an-archives-receipt-is-refused-after-a-restart.md) | An archives receipt is refused after a restart |
+| [728](bug-728-a-restore-from-another-archive-needs-the-lost-one.md) | A restore from another archive needed the lost one |
+| [729](bug-729-a-moved-node-needs-its-old-port.md) | A moved node needs its old port after a lost disk |
+| [730](bug-730-a-full-disk-ends-the-restarts.md) | A full disk ended a node's restarts |
+| [731](bug-731-a-stalled-node-names-healthy-validators.md) | A stalled node named healthy validators |
+| [732](bug-732-a-snapshot-crosses-a-restart-that-was-not-given.md) | A snapshot crosses a restart that was not given |
+| [733](bug-733-a-rebuilt-network-says-in-sync-and-names-no-cause.md) | A rebuilt network says in sync and names no cause |
+| [734](bug-734-a-full-disk-erases-a-motions-signatures.md) | A full disk erased a motion's signatures |
+| [735](bug-735-an-audit-takes-a-damaged-archive-for-bad-input.md) | An audit took a damaged archive for bad input |
+| [736](bug-736-account-open-hides-whose-key-opened-it.md) | `account open` hid whose key had opened the account |
+| [737](bug-737-a-nodes-path-is-dropped.md) | The path in a node's URL was dropped |
+| [738](bug-738-an-archive-cannot-prove-its-last-ledger.md) | An archive cannot prove its last ledger |
+| [739](bug-739-a-failing-archive-raises-no-alert.md) | A failing archive raised no alert |
+| [740](bug-740-an-erased-review-breaks-its-schema.md) | A review with no request broke its schema |
+| [741](bug-741-details-never-come-back.md) | A credit's details never came back from its sender |
+| [742](bug-742-a-copy-blamed-a-healthy-partner.md) | A copy of a remittance blamed a healthy partner |
+| [801](bug-801-an-open-remittance-refused-another-payment.md) | A remittance that never counted refused another payment |
+| [802](bug-802-an-erasure-takes-anothers-block.md) | An erasure gave another customer's block to the erased one |
+| [803](bug-803-a-key-lost-its-answer-when-a-number-moved.md) | A hold's key lost its answer when a number moved |
+| [804](bug-804-an-erasure-misses-a-path.md) | An erasure left a number in a threshold's entry |
+| [820](bug-820-a-motions-decimals-fork-a-validator.md) | A motion's decimals forked an honest validator |
+| [821](bug-821-an-edit-counts-a-validator-whose-disk-hangs.md) | An edit counted on a validator whose disk had hung |
+| [822](bug-822-a-watcher-swallows-an-edit.md) | A watcher swallowed an edit while its firm's validator was down |
+| [823](bug-823-new-validators-never-seal-what-they-left-out.md) | New validators never seal what they left out |
+| [824](bug-824-a-statement-leaves-out-the-payer.md) | A statement left out a payer |
+| [825](bug-825-a-demoted-validator-sends-clients-to-itself.md) | A demoted validator sent clients to itself |
+| [826](bug-826-a-lagging-node-denies-a-new-asset.md) | A lagging node denied a new asset for good |
+| [827](bug-827-a-watchers-promotion-is-called-refused.md) | A healthy watcher's promotion was called refused |
+| [840](bug-840-an-erasure-after-a-rebuild.md) | An erasure after a rebuild left the name |
+| [841](bug-841-a-rebuild-loses-a-phone-number.md) | `rebuild` lost a phone number that had never changed |
+| [842](bug-842-a-wallet-confirms-a-payment-that-a-restart-gave-up.md) | A wallet confirms a payment that a restart gave up |
+| [843](bug-843-a-wallet-pays-in-another-asset-after-a-restart.md) | A wallet paid in another asset after a restart |
+| [844](bug-844-a-wallet-keeps-a-trust-map-that-a-restart-gave-up.md) | A wallet keeps a trust map that a restart gave up |
+| [845](bug-845-no-receipts-without-a-sponsor.md) | A firm whose sponsor had left gave no receipts |
+| [846](bug-846-a-screening-service-that-is-gone.md) | A credit waited for a screening service that was gone |
+| [847](bug-847-an-all-clear-from-old-books.md) | `alarms` and `reconcile` gave the all-clear from books that were behind |
+| [848](bug-848-a-token-without-a-name.md) | A token without a name stopped the gateway |
+| [849](bug-849-an-unreadable-mark-hides-a-cut.md) | A mark that could not be opened hid a cut audit log |
+| [850](bug-850-two-credits-share-a-reviews-id-after-a-restart.md) | Two credits share a reviews id after a restart |
+| [860](bug-860-a-stranded-ledger-contradicts-a-vote.md) | A node could accept one value and replay another |
+| [870](bug-870-an-older-backup-stops-a-migration.md) | A backup from 0.2.0 stopped a migration |
+| [871](bug-871-a-move-dropped-a-waiting-block.md) | Moving the books dropped a waiting block |
+| [872](bug-872-autovacuum-keeps-the-books-shut.md) | Autovacuum kept restored books from being checked |
+| [873](bug-873-a-moved-archives-absent-mount-becomes-the-archive.md) | A moved archive's empty mount point became the archive |
+| [874](bug-874-an-upgraded-node-refuses-a-new-archive.md) | An upgraded node refused a new archive |
+| [875](bug-875-a-rebuild-loses-a-changed-customers-name-and-phone.md) | A rebuild lost a changed customer's name and number |
+| [876](bug-876-a-self-signed-database-is-refused.md) | A database's self-signed certificate is refused |
+| [885](bug-885-a-replaced-tokens-treasury-order-paid.md) | A replaced token's treasury order paid |
+| [886](bug-886-a-funding-was-declined-by-its-own-order.md) | A funding was declined by its own order |
+| [887](bug-887-the-same-aliases-counted-twice.md) | The same aliases counted twice |
+| [888](bug-888-a-slow-desk-never-traded.md) | A slow desk never traded a freezable asset |
+| [889](bug-889-a-comma-and-a-suffix-paid-the-first-digits.md) | An amount with a comma and a currency paid its first digits |
+| [890](bug-890-a-respelt-reference-redeemed-twice.md) | A bank reference that was spelt anew redeemed twice |
+| [891](bug-891-a-revoked-tokens-block-was-recorded.md) | A revoked token's block and limits were recorded |
+| [900](bug-900-a-search-by-phone-finds-payments-to-other-people.md) | A search by phone number found payments to other people |
+| [901](bug-901-a-rebuild-erases-details-from-after-an-erasure.md) | A rebuild erases details from after an erasure |
+| [902](bug-902-an-erasure-deletes-a-note-about-other-people.md) | An erasure deletes a note about other people |
 
 ## Superseded
 

@@ -466,3 +466,44 @@ A reader who wrote none of the changes judged `d6144617` and the diffs since, an
 | `rows_fill_a_path_…`, which is new | Its bound went from 100 ms to 150, or a quarter of the path's time. | **Weaker, as the design's target is.** Its failure, at 570 ms, was mended in the window. |
 | The lab's two tests of gateways, which are new | Orders are given up after 300 s and 40 s, in place of 30. | **Weaker.** Neither had failed on time, but rows took 22 s, and that was not traced. Their restore was also shortened, and loses its 4 s again. |
 | The tests of erasure, winding up and payouts, which are new | A request was made well formed, a backup is searched in one table, and a setting went. A wrong name within the firm refuses the whole payout. A ping replaces the check of a missing payee. | As strict. |
+
+## Since 0.2.0
+
+A reader who had written none of it judged the changes from `2185c953` to `1c841369`. The first two rows have since got the assertions that they lacked:
+the open reviews must be credits to the one customer who is ever blocked, and the new price must be honoured.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `books`: `copies_agree_whatever_is_restored.rs` | An order that is held is sent again, and once the faults end an officer allows every open review. Seeds, faults, limits and the final checks are the same. | **Weaker** in one respect. The officer is needed, since a credit to a payee who has just been blocked now waits. But it allows any review, so one that was opened for no cause can no longer stall a refund and fail the run. It should assert that each is a credit to a customer who had been blocked. |
+| `gateway`: `partner_api/price_board.rs` | The second of grace now counts from a ledger's close time. The test checks 999 against 1,000 ms, and a new one covers a skipped ledger. | **Weaker** in one respect. The old test also asserted that the new price is honoured, and the new one asks only about the old price. The boundary is checked more exactly. |
+| `outside-check`: `protocol/rules.go`, `clients/pay.go` | From protocol 3 the oracle expects `anybodys_key` and `other_holder`. The clients send the same payments. | The oracle is as strict. The workload is **weaker** in one respect: its signer of small order is now refused, so the storm no longer has a ledger apply a signature that only ZIP 215 accepts, as protocols 1 and 2 must. The vectors of `ed25519` still cover the signature rule. |
+| `outside-check`: `motions.go`, `check/motions.go`, `testnet/found.go`, `trials/operators.go` | Networks may be founded at protocol 3, and the version that nobody can run is 4. | As strict. |
+| `outside-check`: `partner/voice.go`, `trials/offers.go` | The greeting has a version, and a transfer's reference follows from the offer's binding. | As strict. No check changed. |
+| `workloads/upgrade.toml`; `cli`: `rules_change_by_the_guide.rs`, `under_load.rs` | Each protocol number is one higher. | As strict. Seed, load and timing are the same. |
+| `cli`: `accounts_work_on_real_nodes.rs` | It also opens each account a second time. | Stricter. |
+| `node-api.txt`, `gateway-api.txt`, `pinned_types.txt` | They gain two rejections, the field `locked`, the type `Block` and a hash domain. | As strict. Nothing pinned was removed or altered. |
+| `books`: `only_a_result_ends_a_transfer.rs` | A repeated acceptance for another payee must get `Other`, and only one for the same payee gets `Done`. | Stricter. The old test expected the bug. |
+| `books`: `network.rs`, `appends_in_flight_only_make_others_wait.rs`; `gateway`: `benches/posting.rs` | Requests carry grounds, which by default are the gateway's own. The writer knows the freezable assets and notes the blocks that it owes. | As strict. No assertion changed. |
+| `gateway`: `books/tests.rs` | It follows the new types. Erased details must read as erased and not merely be absent. The whole list of what a rebuild has lost must be the one payment. | Stricter. |
+| `gateway`: `policy/tests.rs` | An edit is noted in the file before the file is numbered. The final text must be the same as before. | Stricter. |
+| `gateway`: `sweeper/genesis/tests.rs` | Its set-up is shared with a new test. | As strict. |
+| `gateway`: `typed.rs`, now `names.rs` | All eight pairs of names moved, and more were added. "Maria Lopez" must no longer agree with "Maria Elena Lopez-Diaz". | Stricter. That pair expected the bug. |
+| `gateway`: `partner_api/guesses.rs`, `api/fields.rs` | Each guess now has a name of its own, and a function was renamed. | As strict. The expected values are the same. |
+| `store`: `a_budget_costs_only_old_history.rs` | The index restarts with a very large budget and not with none, since having none now rebuilds it. A new test covers that. | As strict. |
+| `store`: `only_what_the_archive_holds_is_pruned.rs`, `pruning_loses_nothing_and_never_stops.rs` | Two tests remove `archive-identity` before they name a new archive, as an operator now must. A new test requires that an empty place is refused otherwise. | As strict. The assertions are the same, and the added step is a cost of the fix. |
+| `compliance/formats.test.js` | The payee has the whole name that the sender gives, and the record must have all of it. | As strict. A part of a name no longer matches. |
+| `compliance/office_tells_the_truth.test.js` | A failed refund's audit entry must also have the form's key. | Stricter. |
+| `gateway/books.test.js` | The comparison of both databases' columns leaves out the new tables `owed_blocks`, `admission` and `untallied`. | As strict for every table that it compared before. |
+| `gateway/remittances.test.js` | A question about a beneficiary also gives the remittance's id. The liar is given the true id of the other firm's remittance. | As strict. Only the check of the firm can still refuse it. |
+| `gateway/requests.test.js` | The long name is sent to a payee who has no name on file. | As strict. The statement must still have all of it. |
+| `gateway/treasury.test.js` | For a funding that was answered as `placed`, it waits for `awaiting_issuer` before it compares payment requests. | As strict. The old test compared with a request that did not exist yet. |
+| `gateway/`: `alarms`, `files`, `membership` and `webhooks.test.js` | They gain tests and cases. `alarms` also takes a backup in its set-up. | Stricter. |
+| `gateway/`: `best_quote.test.js`, `lying_partner.js`, `rival.js` | The mock partners give a version, and work out a transfer's id with its binding. | As strict. Otherwise their lies would miss. |
+| `gateway/browser.js`, `gateway/seeds.js` | Chromium makes no connections of its own, and may keep its back/forward cache. Keys can be derived at any path. | As strict. |
+| `operating/a-gateway-gives-no-answer-from-lost-ledgers.test.js`, `wallets/a_stale_journal_pays_nothing_twice.test.js`, `wallets/users.js`, `sdk/test/vectors.test.ts` | Functions moved to other modules. | As strict. |
+| `releases/saved.test.js` | Before the audit it waits until the restored node serves, and not only until it has applied the ledger. | As strict. The time limit is the same. |
+| `releases/upgrade.test.js` | The set-up also leaves the witness that an old gateway would have left on its machine. | As strict. `checked.test.js` requires a refusal without it. |
+| `scripts/steps`, and the lists of test modules | More tests run, and more programs are required. `mypy` passes over the new folder `tests/open-bugs`. | As strict for every file that was checked before. |
+| `replica`: `consensus/tests.rs`, `test_node/`; `store`: `tape.rs` | The test store can hold a stranded ledger, and the test disk can refuse a partial write of a bad page. Both are off unless a test asks. | As strict. The old tests run as they did. |
+| `ledger`: `amendments_change_the_rules.rs`; `node`: the tests of full disks, hung disks and archives; `replica`: those of governance and recovery; `store`: `a_bad_sector_costs_only_what_it_held.rs` | They only gain tests. | Stricter. |
+| `deploy/alerts.test.yml` | An archive that fails at long intervals must raise the alert too. The healthy one still must not. | Stricter. |

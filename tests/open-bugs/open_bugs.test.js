@@ -20,7 +20,7 @@ async function run(script) {
   const port = blocks.shift();
   const env = { ...process.env, BASE_PORT: port, CHECKOUT: join(HERE, "../.."), PYTHONDONTWRITEBYTECODE: 1 };
   const ended = await new Promise((resolve) =>
-    execFile(process.env.PYTHON ?? "python3", [script, dirname(TRELLIS)], { env, timeout: TIMEOUT_MS }, (error, out, errors) =>
+    execFile("python3", [script, dirname(TRELLIS)], { env, timeout: TIMEOUT_MS }, (error, out, errors) =>
       resolve({ code: error ? error.code : 0, said: out + errors }),
     ),
   );
