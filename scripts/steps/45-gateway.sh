@@ -12,4 +12,4 @@ node_modules tests
 lane gateway
 build
 cd tests
-CHROMIUM=$(command -v "${CHROMIUM:-chromium}") node_test --test-concurrency=$(($(nproc) > 4 ? 3 : 1)) gateway/*.test.js
+CHROMIUM=$(command -v "${CHROMIUM:-chromium}") node_test --test-concurrency=$(($(nproc) >= 24 ? 5 : $(nproc) > 4 ? 3 : 1)) gateway/*.test.js
