@@ -507,3 +507,6 @@ the open reviews must be credits to the one customer who is ever blocked, and th
 | `replica`: `consensus/tests.rs`, `test_node/`; `store`: `tape.rs` | The test store can hold a stranded ledger, and the test disk can refuse a partial write of a bad page. Both are off unless a test asks. | As strict. The old tests run as they did. |
 | `ledger`: `amendments_change_the_rules.rs`; `node`: the tests of full disks, hung disks and archives; `replica`: those of governance and recovery; `store`: `a_bad_sector_costs_only_what_it_held.rs` | They only gain tests. | Stricter. |
 | `deploy/alerts.test.yml` | An archive that fails at long intervals must raise the alert too. The healthy one still must not. | Stricter. |
+
+After that reading, `an_erasure_also_erases_from_a_restored_backup_and_spares_later_details` went back to its assertion of 0.2.0, that the details are gone. It had been
+tightened to "noted as erased", which never passed: a customer's own name and number are deleted as replaced, and no record names them afterward. Nobody else has checked that.

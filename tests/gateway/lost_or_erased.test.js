@@ -135,6 +135,7 @@ for (const [kind, startDatabase] of Object.entries({ SQLite: sqliteFile, Postgre
       let erasing;
       north.receiver.screen = async ({ type }) => (type === "remittance.proposed" && (await (erasing ??= erase("bea"))), { verdict: "allow" });
       await east.settle("/v1/remittances", usd("eve", "bea", "1", { firm: "north" }));
+      assert.ok(erasing, "the remittance was never screened");
       assert.doesNotMatch(await stored(), /Secret/);
     });
 

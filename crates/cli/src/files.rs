@@ -31,7 +31,7 @@ pub fn write_text(path: &Path, text: &str) -> Result<()> {
 /// After a crash the file is whole or absent.
 pub fn write_durably(path: &Path, text: &str) -> Result<()> {
     let write = || -> std::io::Result<()> {
-        let draft = path.with_added_extension("draft");
+        let draft = path.with_extension("new");
         fs::write(&draft, text)?;
         fs::File::open(&draft)?.sync_all()?;
         fs::rename(&draft, path)?;

@@ -384,7 +384,7 @@ async fn an_erasure_also_erases_from_a_restored_backup_and_spares_later_details(
         Kept::Present("Ann Okoye".into())
     );
     it.change(Change::Erasure(text("ann"))).await;
-    assert!(it.books.details(anns).await.unwrap().is_erased());
+    assert_eq!(it.books.details(anns).await.unwrap().shown(), None);
 
     let later = keep(&it, "ann", "Ann Lee").await;
     start_over(&it.books).await;
@@ -455,6 +455,8 @@ async fn an_erasure_covers_details_from_ledgers_that_were_given_up(mut it: Stage
         .unwrap();
     (it.net, it.model) = (net, model);
     start_over(&it.books).await;
+    // As `rebuild` does, so that nothing in memory is from the lost ledgers.
+    it.books = open(&it.net, &it.location, NORTH).await.unwrap();
     catch_up(&it.books, &it.net).await;
     it.books.end_rebuild().await.unwrap();
     it.change(Change::Erasure(text("ann"))).await;

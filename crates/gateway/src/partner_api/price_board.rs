@@ -109,7 +109,9 @@ mod tests {
             );
             board.show(PriceList { changed, prices }, ledger, close_time_ms);
         }
-        assert!(board.honours(0, 1, |it| it.rate == 2));
+        // Books that are a second old may have missed a change, so even their newest price does not count.
+        let is_fresh = close_time_ms > now_ms();
+        assert_eq!(board.honours(0, 1, |it| it.rate == 2), is_fresh);
         board.honours(0, 1, |it| it.rate == 1)
     }
 
