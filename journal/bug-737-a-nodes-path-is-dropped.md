@@ -9,3 +9,6 @@
 **The fix.** It refuses a URL with a path.
 
 **The test.** `tests/operating/ordinary-mishaps-lose-nothing.test.js`, which fails on release 0.2.0.
+
+**What is left.** The first case still fails in one half, for another cause. `trellis wallet` pays at the nodes that `wallet connect` saved, and does not read `TRELLIS_NODE`.
+`tests/open-bugs/connectors/bug_737_a_nodes_path_is_dropped.py` shows that, and is expected to fail.
