@@ -11,3 +11,6 @@
 **What it costs, and what is left.** A stranded ledger is read once more, when its slot opens.
 
 **The test.** `a_stranded_ledger_contradicts_nothing`, and the two tests of stranded ledgers in `consensus/tests.rs`, in `replica`.
+
+**A flaw of the first mend.** Seed 942 of the simulator showed a node that closed the ledger before a stranded one, and then closed the stranded one's slot on its peers' word in the same
+turn. It sealed that ledger with no acceptance in its journal. A node now takes no slot further while the next ledger waits to be replayed.

@@ -304,7 +304,7 @@ impl Consensus {
     }
 
     /// Whether our log holds the ledger of this slot, and it may yet be replayed. A failed read stops that replay, and us.
-    fn awaits_replay(&self, view: &View, slot: u64) -> bool {
+    pub fn awaits_replay(&self, view: &View, slot: u64) -> bool {
         self.slot(slot).is_in_log
             && (slot > view.tip() + 1 || stranded::next(view, &self.journal) != Ok(None))
     }

@@ -211,6 +211,13 @@ impl Replica {
         {
             return Ok(None);
         }
+        // We sign nothing in that slot, so it must not close by agreement: our seal would have no acceptance behind it.
+        let first = self.consensus.open_slots().start;
+        if self.consensus.awaits_replay(&self.shared.view(), first) {
+            let cx = &mut self.shared.context();
+            cx.wake_at(cx.now.steady_ms);
+            return Ok(None);
+        }
         for slot in self.consensus.open_slots() {
             if self.consensus.is_voting(slot) != self.may_sign_in(slot) {
                 self.restart_scp(slot);
