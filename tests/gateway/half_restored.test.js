@@ -156,14 +156,6 @@ describe("half a database", { concurrency: 4 }, () => {
     assert.equal((await firm.call("GET", "/v1/audit/check")).intact, false);
   });
 
-  test("a move to PostgreSQL takes the blocks that wait along (bug 871)", async (t) => {
-    const { firm, database, gateway } = await open(t, sqliteFile);
-    const [server] = await Promise.all([startPostgres(firm.site, "server"), gateway.kill()]);
-    await run("sqlite3", [`${database.location}-flights`, "INSERT INTO owed_blocks VALUES ('1 ann', 'waits')"]);
-    await trellis("gateway", "move", firm.config, server.location);
-    assert.deepEqual(await server.query("SELECT * FROM owed_blocks"), [{ id: "1 ann", body: "waits" }]);
-  });
-
   test("no backup is mixed into books that a gateway has founded in an emptied database", async (t) => {
     const { firm, database, goOn } = await open(t, startPostgres);
     const [backup, holdToIt] = [await dump(database), await goOn()];

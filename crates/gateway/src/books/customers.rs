@@ -82,8 +82,21 @@ impl Books {
         contact: &Contact,
         as_of: u64,
     ) -> Reply<Hash> {
+        let since_ms = now_ms().max(self.working.head().close_time_ms + 1);
+        self.keep_contact_since(customer, contact, as_of, since_ms)
+            .await
+    }
+
+    /// The same for one that the customer has had since `since_ms`, which is 0 if that is not known.
+    pub async fn keep_contact_since(
+        &self,
+        customer: &Text,
+        contact: &Contact,
+        as_of: u64,
+        since_ms: u64,
+    ) -> Reply<Hash> {
         let mut dated = serde_json::json!(contact);
-        dated["since_ms"] = now_ms().max(self.working.head().close_time_ms + 1).into();
+        dated["since_ms"] = since_ms.into();
         let text = dated.to_string();
         let mut row = DetailsRow::new(customer, contact.draw_salt(&text), text, as_of);
         row.phone.clone_from(&contact.phone);

@@ -129,6 +129,12 @@ impl Orders {
         if *new != known.contact {
             profile.details = match *new == Contact::default() {
                 true => None,
+                // Details that are sent again after a restore do not mean that the number has changed hands.
+                false if known.contact.has_lost_any() => Some(
+                    self.books
+                        .keep_contact_since(id, new, known.ledger, 0)
+                        .await?,
+                ),
                 false => Some(self.books.keep_contact(id, new, known.ledger).await?),
             };
         }
