@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -125,7 +126,9 @@ func theAPIEnforcesItsRules(t *trial) {
 	again := await("the node listened again", func() reply { return status(d) }, func(r reply) bool { return r.HTTP != 0 })
 	expect("a stranger, after a restart,", again, 401, "unauthorized", false)
 	t.kill(d)
-	must(os.Remove(d.Path("data/tokens")))
+	for _, mark := range append(value(filepath.Glob(d.Path("*/*.tokens"))), d.Path("node.tokens"), d.Path("data/tokens")) {
+		must(os.Remove(mark))
+	}
 	t.start(d)
 }
 

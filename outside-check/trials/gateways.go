@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path"
 	"reflect"
 	"regexp"
@@ -385,14 +386,12 @@ func replaysAreTheSameAndTamperingShows(t *trial) {
 	require(has(g.insist("GET /v1/audit", nil), "Tamperwell"), "the audit log lacks a new customer")
 	g.kill()
 	books := g.folder + "/books.sqlite"
-	staged(within(patience, func() bool { // While SQLite has a log, that may hide what the file says. A command often removes it.
-		t.trellis(g.command("audit")...)
-		_, err := os.Stat(books + "-wal")
-		return os.IsNotExist(err) && bytes.Contains(value(os.ReadFile(books)), []byte("Tamperwell"))
-	}), "the entry never reached the file")
+	t.trellis(g.command("audit")...)
+	must(exec.Command("sqlite3", books, "PRAGMA wal_checkpoint(TRUNCATE)").Run()) // SQLite's log would hide what the file says.
+	staged(bytes.Contains(value(os.ReadFile(books)), []byte("Tamperwell")), "the entry never reached the file")
 	must(os.WriteFile(books, bytes.ReplaceAll(value(os.ReadFile(books)), []byte("Tamperwell"), []byte("Temperwell")), 0o600))
 	said, err := t.Run("trellis", g.command("audit")...)
-	require(err != nil, "a changed audit log checks: %s", said)
+	require(err != nil && strings.Contains(said, "has been altered"), "a changed audit log checks: %s", said)
 }
 
 // Customers pay 50 times a second: in peace, beside strangers at both ports and payments of dust, and in peace again.

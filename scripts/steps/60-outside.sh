@@ -1,4 +1,5 @@
 need_go
+need sqlite3 sqlite3
 lane lab
 build
 cd outside-check
