@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// ownKeysProtocol is the version from which the two rules of this file hold.
+// ownKeysProtocol is the version from which the rules of this file hold.
 const ownKeysProtocol = 3
 
 // The y of each point of small order, in each of its encodings.
@@ -43,7 +43,17 @@ func (p *Payment) hasAnybodysKey() bool {
 
 func (o *Opening) isForOtherHolder() bool {
 	const reserving = "firstkey"
-	own := H("account-tag", o.Mandate.Name, o.Mandate.Key)
-	copy(own[:], reserving)
-	return bytes.HasPrefix(o.Origin.Tag[:], []byte(reserving)) && o.Origin.Tag != own
+	own := H("account-tag", o.Mandate.Key)
+	return bytes.HasPrefix(o.Origin.Tag[4:], []byte(reserving)) && !bytes.Equal(o.Origin.Tag[12:], own[12:])
+}
+
+// recovers says whether these signers stand in for an account's key.
+func (m *TrustMap) recovers(signers []Key, next Mandate) bool {
+	var admins []Key
+	for _, firm := range m.Firms {
+		if slices.Contains(signers, firm.Admin) {
+			admins = append(admins, firm.Admin)
+		}
+	}
+	return len(admins) > 1 && slices.Contains(admins, next.Admin) && m.adminsHoldAQuorum(admins)
 }

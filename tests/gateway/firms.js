@@ -162,7 +162,9 @@ ${partners.map((firm) => `${firm.name.includes(".") ? JSON.stringify(firm.name) 
   }
 
   async ready() {
-    for (const { url, name } of this.gateways) await eventually(`${name} is ready`, async () => (await http(`${url}/ready`)).status === 200);
+    // The certificate is the last thing that `/ready` checks, so a gateway with a false one is as ready as it can be once it names that.
+    const isReady = ({ status, body }) => (this.options.certifiedBy ? /not signed by the admin key/.test(body.message) : status === 200);
+    for (const { url, name } of this.gateways) await eventually(`${name} is ready`, async () => isReady(await http(`${url}/ready`)));
   }
 
   /** One request to one gateway. */

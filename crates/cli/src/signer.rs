@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use trellis_keys::key_file;
 use trellis_keys::token::{self, TokenKey};
+use trellis_ledger::accounts::Mandate;
 use trellis_ledger::trust::{Approval, SignedEdit};
 use trellis_ledger::{Hash, PublicKey, SecretKey, Signature};
 
@@ -48,6 +49,23 @@ impl Signer {
             Signer::InMemory(key) => Ok(key.sign(digest)),
             Signer::OnToken { key, .. } => Ok(key.sign(digest)?),
         }
+    }
+
+    /// As an admin, lets `key` sign for `account`.
+    pub fn mandate(
+        &self,
+        account: &PublicKey,
+        name: String,
+        serial: u32,
+        key: PublicKey,
+    ) -> Result<Mandate> {
+        Ok(Mandate {
+            signature: self.sign(&Mandate::digest(account, &name, serial, &key))?,
+            admin: self.public(),
+            name,
+            serial,
+            key,
+        })
     }
 
     pub fn approve(&self, signed: SignedEdit) -> Result<SignedEdit> {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use trellis_net::TlsCertificate;
 
-use crate::clock::now_ms;
+use crate::books::Books;
 use crate::error::{ApiError, ErrorCode};
-use crate::partners::Identity;
+use crate::partners::{Identity, Impostor};
 
 #[derive(Clone)]
 pub struct Certificates {
@@ -28,12 +28,13 @@ impl Certificates {
     }
 
     /// Whoever asks sees for itself whether the one for TLS has expired.
-    pub fn check_ready(&self) -> Result<(), ApiError> {
-        if self.partner.iter().any(|it| it.expires_ms() < now_ms()) {
-            return Err(ErrorCode::TryLater.because(
-                "the gateway's certificate has expired, so partners refuse it; run `trellis gateway certify`, and send the gateway SIGHUP",
-            ));
+    pub fn check_ready(&self, books: &Books) -> Result<(), ApiError> {
+        match self.partner.as_ref().map(|it| it.check(books)) {
+            // No certificate can help a firm that was expelled, and it must still pay its customers out.
+            None | Some(Ok(()) | Err(Impostor::NoMember)) => Ok(()),
+            Some(Err(why)) => Err(ErrorCode::TryLater.because(format!(
+                "{why}, so partners refuse this gateway; run `trellis gateway certify`, and send the gateway SIGHUP"
+            ))),
         }
-        Ok(())
     }
 }

@@ -6,6 +6,7 @@
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Digest, Sha256, Sha512};
 use trellis_books::{AccountKeys, Id};
+use trellis_ledger::accounts::AccountOrigin;
 use trellis_ledger::{Domain, Hash, SecretKey};
 
 /// "TRL" in ASCII: the first step of every path.
@@ -45,6 +46,21 @@ impl ExtendedKey {
     }
 }
 
+/// The two forms that the tag of a gateway's account can have.
+#[derive(Clone, Copy)]
+pub struct TagForms {
+    pub plain: Hash,
+    /// It names the seed's key, so that no other can open the account.
+    pub naming: Hash,
+}
+
+impl TagForms {
+    /// In the order in which they count. The sponsor of an account with the plain form can work out the other.
+    pub fn both(self) -> [Hash; 2] {
+        [self.plain, self.naming]
+    }
+}
+
 pub struct Keys {
     customers: ExtendedKey,
     identity: SecretKey,
@@ -70,8 +86,11 @@ impl Keys {
     }
 
     /// Only the first seed's counts.
-    pub(crate) fn account_tag(&self) -> Hash {
-        self.account_tag
+    pub(crate) fn account_tag(&self) -> TagForms {
+        TagForms {
+            plain: self.account_tag,
+            naming: AccountOrigin::tag_for(&self.account_tag, &self.account.view.signer),
+        }
     }
 
     /// Four more steps, each 31 bits of the SHA-256 of the id.

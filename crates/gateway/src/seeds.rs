@@ -10,11 +10,11 @@ use parking_lot::{Mutex, RwLock};
 use trellis_books::AccountKeys;
 use trellis_books::rows::Address;
 use trellis_keys::key_file::{self, KeyFileError};
-use trellis_ledger::{PublicKey, SecretKey};
+use trellis_ledger::{Hash, PublicKey, SecretKey};
 
 use crate::config::modified_ms;
 use crate::error::SetupError;
-use crate::keys::Keys;
+use crate::keys::{Keys, TagForms};
 
 /// Those whose files this process has read. The account may not have moved to the last of them yet.
 pub struct Seeds {
@@ -133,6 +133,12 @@ impl Seeds {
 
     pub fn account_keys(&self) -> Vec<AccountKeys> {
         Vec::from_iter(self.known.read().iter().map(|it| it.account().clone()))
+    }
+
+    /// The tag for an account that the last seed is to open. The first seed alone must be enough to find it again.
+    pub fn opening_tag(&self) -> Hash {
+        let TagForms { plain, naming } = self.first().account_tag();
+        if self.newest() == 0 { naming } else { plain }
     }
 
     /// That of the seed with this key for the account.

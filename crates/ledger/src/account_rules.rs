@@ -1,5 +1,7 @@
 //! Whether a ledger can take an action. Its steps cannot change the answer: each of those gets a result of its own.
 
+use std::collections::BTreeSet;
+
 use crate::accounts::Account;
 use crate::actions::{Act, Action, MAX_SPONSORED_ACCOUNTS, Mandate, Opening, require};
 use crate::charter::OWN_KEYS_PROTOCOL;
@@ -17,7 +19,7 @@ impl State {
         match &action.act {
             Act::Open(_) if account.is_ok() => return Err(Rejection::AlreadyDone),
             Act::Open(opening) => return self.check_opening(opening),
-            Act::Rekey(rekeying) => self.check_rekeying(account?, &rekeying.mandate)?,
+            Act::Rekey(it) => return self.check_rekeying(payment, account?, &it.mandate),
             Act::Append(append) => {
                 let id = payment.id(&self.network());
                 account?.check_conflicts(&id, append)?;
@@ -59,15 +61,35 @@ impl State {
         require(is_new, Rejection::AccountName)
     }
 
-    fn check_rekeying(&self, account: &Account, mandate: &Mandate) -> Result<(), Rejection> {
+    fn check_rekeying(
+        &self,
+        payment: PaymentView,
+        account: &Account,
+        mandate: &Mandate,
+    ) -> Result<(), Rejection> {
         let profile = account.profile();
         require(mandate.serial > profile.serial, Rejection::AlreadyDone)?;
         require(mandate.name == profile.name, Rejection::AccountName)?;
-        // Whoever is admitted under an expelled firm's name has no say in that firm's accounts.
-        require(!profile.expelled, Rejection::NoSponsor)?;
-        self.check_sponsor(&profile.origin.sponsor, mandate)?;
+        let is_recovery = self.is_recovery(payment, mandate);
+        match profile.expelled {
+            // Whoever is admitted under an expelled firm's name has no say in that firm's accounts.
+            true => require(is_recovery, Rejection::NoSponsor)?,
+            false => self.check_sponsor(&profile.origin.sponsor, mandate)?,
+        }
         let is_next = mandate.serial - 1 == profile.serial;
-        require(is_next, Rejection::WrongAccountKey)
+        let is_signed = is_recovery || payment.lists_signer(&profile.key);
+        require(is_next && is_signed, Rejection::WrongAccountKey)
+    }
+
+    /// Whether the admins of a quorum sign in the place of the account's key. No firm can alone, even one that is a quorum.
+    fn is_recovery(&self, payment: PaymentView, mandate: &Mandate) -> bool {
+        let (roster, signers) = (self.roster(), BTreeSet::from_iter(payment.signers()));
+        let admins = roster.map().firms.iter().map(|firm| firm.admin);
+        let signing = BTreeSet::from_iter(admins.filter(|admin| signers.contains(admin)));
+        self.rulebook().charter.protocol >= OWN_KEYS_PROTOCOL
+            && signing.len() > 1
+            && signing.contains(&mandate.admin)
+            && roster.admins_hold_a_quorum(&signing)
     }
 
     fn check_sponsor(&self, sponsor: &str, mandate: &Mandate) -> Result<(), Rejection> {

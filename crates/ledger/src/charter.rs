@@ -14,8 +14,9 @@ pub(crate) const LEAST_FIRM_BYTES: u64 = 4 * MAX_BATCH_BYTES as u64;
 
 /// This build can run every version of the protocol up to this one.
 pub const NEWEST_PROTOCOL: u16 = 3;
-/// From this version on, ledgers refuse keys that anyone can sign for, and an account's tag can name its first key.
-pub(crate) const OWN_KEYS_PROTOCOL: u16 = 3;
+/// From this version on, ledgers refuse keys that anyone can sign for, an account's tag can name its first key, and the firms
+/// together can replace an account's lost key.
+pub const OWN_KEYS_PROTOCOL: u16 = 3;
 
 /// No charter can allow a larger ledger, so that messages and buffers have a bound that is known beforehand.
 const LARGEST_LEDGER_BYTES: u64 = 48 << 20;

@@ -59,7 +59,9 @@ pub use address::AddressError;
 pub use applied::Applied;
 pub use batch::{Batch, BatchError, MAX_NOTICES};
 pub use ceilings::Ceilings;
-pub use charter::{Charter, MAX_BATCH_BYTES, MAX_WINDOW, NEWEST_PROTOCOL, TooSlow};
+pub use charter::{
+    Charter, MAX_BATCH_BYTES, MAX_WINDOW, NEWEST_PROTOCOL, OWN_KEYS_PROTOCOL, TooSlow,
+};
 pub use commit::{Backed, Commit, CommitVote};
 pub use freeze::{Freeze, Frozen, MAX_FROZEN_OWNERS};
 pub use genesis::{Asset, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError};

@@ -116,9 +116,7 @@ pub enum Rejection {
         "anyone can sign for one of its payees or signers, such as a key of all zeros; use a real key"
     )]
     AnybodysKey,
-    #[error(
-        "the account's tag keeps that address for another name or first key; get a new mandate"
-    )]
+    #[error("the account's tag keeps that address for another first key; get a new mandate")]
     OtherHolder,
 }
 

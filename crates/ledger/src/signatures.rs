@@ -2,7 +2,7 @@
 
 use trellis_ed25519::Claim;
 
-use crate::{Batch, Hash, Output, PaymentView, Rejection};
+use crate::{Batch, Hash, Output, PaymentView, PublicKey, Rejection};
 
 /// The costly part of judging one payment, which needs nothing that a later ledger could change.
 ///
@@ -104,4 +104,12 @@ pub fn check_authors<'a>(
             .map(|batch| batch.author_claim(network))
             .collect::<Vec<Claim>>(),
     )
+}
+
+impl PaymentView<'_> {
+    /// The signers of a draft whose signatures it still lacks.
+    pub fn yet_to_sign(self, network: &Hash) -> impl Iterator<Item = PublicKey> {
+        let (id, signed) = (self.id(network), self.signers().zip(self.signatures()));
+        signed.filter_map(move |(signer, it)| (!signer.verifies(&id, &it)).then_some(signer))
+    }
 }

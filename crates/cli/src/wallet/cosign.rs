@@ -204,10 +204,8 @@ impl Draft {
     }
 
     fn missing_signers(&self) -> Vec<String> {
-        let (payment, id) = (self.payment.view(), self.id());
-        let signed = payment.signers().zip(payment.signatures());
-        let missing = signed.filter(|(signer, signature)| !signer.verifies(&id, signature));
-        missing.map(|(signer, _)| signer.address()).collect()
+        let missing = self.payment.view().yet_to_sign(&self.network);
+        missing.map(|signer| signer.address()).collect()
     }
 
     /// All that a signer agrees to. A payment balances, so its outputs and what it redeems are all that it can spend.

@@ -51,13 +51,13 @@ pub struct AccountRequest {
 
 impl Applicant {
     /// For the last seed that has a file.
-    pub(crate) fn new(seeds: &Seeds, beginning: Beginning, serial: u32) -> Applicant {
+    pub(crate) fn new(seeds: &Seeds, beginning: Beginning, tag: Hash, serial: u32) -> Applicant {
         let keys = seeds.last();
         Applicant {
             gateway_key: keys.identity().public(),
             account: Some(AccountRequest {
                 beginning,
-                tag: seeds.first().account_tag(),
+                tag,
                 serial,
                 key: keys.account().view.signer,
             }),
@@ -65,7 +65,15 @@ impl Applicant {
     }
 
     pub fn for_new_gateway(seed: &[u8; 32]) -> Applicant {
-        Applicant::new(&Seeds::of(seed), Beginning::Empty, 0)
+        let seeds = Seeds::of(seed);
+        Applicant::new(&seeds, Beginning::Empty, seeds.opening_tag(), 0)
+    }
+
+    /// With the tag that the certificate grants, if it grants one. So an account that a restart gave up keeps its address.
+    pub(crate) fn to_open(config: &Config, seeds: &Seeds, beginning: Beginning) -> Applicant {
+        let with = |tag| Applicant::new(seeds, beginning, tag, 0);
+        let mut all = seeds.first().account_tag().both().into_iter().map(with);
+        (all.find(|it| Authority::read(config, it).is_ok())).unwrap_or(with(seeds.opening_tag()))
     }
 
     /// What the holder of the admin key must run.

@@ -62,7 +62,7 @@ pub async fn begin_empty(
 
 /// Whether an old gateway has run in this folder, or the certificate is one for an upgrade.
 fn had_old_books(config: &Config, seeds: &Seeds) -> bool {
-    let upgrading = Applicant::new(seeds, Beginning::Upgraded, 0);
+    let upgrading = Applicant::to_open(config, seeds, Beginning::Upgraded);
     config.old_mark_file().is_some() || Authority::read(config, &upgrading).is_ok()
 }
 
@@ -77,7 +77,8 @@ pub async fn find_or_open(
     seeds: &Seeds,
     beginning: Beginning,
 ) -> Result<AccountState, SetupError> {
-    let (config, applicant) = (network.config, Applicant::new(seeds, beginning, 0));
+    let config = network.config;
+    let applicant = Applicant::to_open(config, seeds, beginning);
     loop {
         let survey = network.survey().await?;
         if let Some(account) = survey.account(config.sponsor(), seeds.first().account_tag()) {
@@ -113,7 +114,8 @@ pub async fn replace_key(network: &Network<'_>, seeds: &Seeds) -> Result<(), Set
         let mut at_hand = seeds.account_keys().into_iter();
         let present = at_hand.find(|it| it.view.signer == key);
         let present = present.ok_or_else(|| seeds.missing())?.signing;
-        let applicant = Applicant::new(seeds, beginning_of(found), found.profile.serial + 1);
+        let (tag, serial) = (found.profile.origin.tag, found.profile.serial + 1);
+        let applicant = Applicant::new(seeds, beginning_of(found), tag, serial);
         let Authority { mandate, .. } = authority(config, &survey, &applicant)?;
         let (account, act) = (found.address, Act::Rekey(Rekeying { mandate }));
         send(

@@ -15,6 +15,7 @@ use crate::SetupError;
 use crate::books::Trust;
 use crate::config::Config;
 use crate::http::REPLY_TIME;
+use crate::keys::TagForms;
 use crate::submitter::Submitter;
 
 /// How long the other nodes get to show a newer ledger, once one has proved its own.
@@ -140,11 +141,14 @@ impl<'a> Network<'a> {
 }
 
 impl Survey {
-    /// A firm that is later admitted under the same name could open another with that tag, so the earliest counts.
-    pub fn account(&self, firm: &str, tag: Hash) -> Option<&AccountState> {
-        let own = (self.accounts.iter())
-            .filter(|it| it.profile.origin.sponsor == firm && it.profile.origin.tag == tag);
-        own.min_by_key(|it| it.profile.origin.admission)
+    /// A firm that is later admitted under the same name could open another
+    /// with that tag, so the earliest counts.
+    pub fn account(&self, firm: &str, tag: TagForms) -> Option<&AccountState> {
+        tag.both().into_iter().find_map(|tag| {
+            let own = (self.accounts.iter())
+                .filter(|it| it.profile.origin.sponsor == firm && it.profile.origin.tag == tag);
+            own.min_by_key(|it| it.profile.origin.admission)
+        })
     }
 }
 

@@ -63,7 +63,7 @@ async fn check_ready(api: &Api) -> Result<(), ApiError> {
     api.probe.check_ready(&api.books).await?;
     api.policy.check_recorded()?;
     api.intake.check_heard()?;
-    api.certificates.check_ready()
+    api.certificates.check_ready(&api.books)
 }
 
 /// Metrics for Prometheus

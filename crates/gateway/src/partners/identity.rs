@@ -134,11 +134,11 @@ impl Identity {
     /// The gateway deals with partners under the seed that its certificate is for, whose keys this also returns.
     pub fn read(path: &Path, books: &Books) -> Result<(Arc<Identity>, Arc<Keys>), SetupError> {
         let (certificate, keys) = Certificate::read(path, books)?;
-        // Only a warning: payments need no certificate, and the books may be behind a change of the admin key.
-        if let Err(why) = certificate.check(&books.network(), books.roster().map(), now_ms()) {
+        let identity = Identity::new(books.network(), keys.identity().clone(), certificate);
+        // Only a warning: the books may be behind a change of the admin key.
+        if let Err(why) = identity.check(books) {
             tracing::warn!(%why, "partners will refuse this gateway");
         }
-        let identity = Identity::new(books.network(), keys.identity().clone(), certificate);
         Ok((identity.into(), keys))
     }
 
@@ -164,6 +164,11 @@ impl Identity {
             firm: certificate.firm.clone(),
             certificate: certificate.into(),
         }
+    }
+
+    /// Whether partners would believe its certificate now.
+    pub fn check(&self, books: &Books) -> Result<(), Impostor> {
+        (self.certificate.read()).check(&self.network, books.roster().map(), now_ms())
     }
 
     pub fn firm(&self) -> &str {

@@ -22,7 +22,7 @@ mod quote;
 mod treasury;
 
 pub use self::client::Partners;
-pub use self::identity::{Certificate, Context, Envelope, Identity, MAX_AGE_MS};
+pub use self::identity::{Certificate, Context, Envelope, Identity, Impostor, MAX_AGE_MS};
 pub use self::link::unavailable;
 pub use self::messages::{
     Greeting, HOLDING_TIME, MOST_PRICES, MOST_QUESTIONS, MOST_SOUGHT, Match, Message, PASS, PATH,

@@ -31,8 +31,9 @@ pub struct AccountTag {
 
 impl AccountTag {
     pub fn own(books: &Books) -> AccountTag {
-        let tag = books.keys().account_tag();
-        let mut tags = (0..=u16::MAX.into()).map(|admission| AccountTag { admission, tag });
+        let possible = books.keys().account_tag().both();
+        let mut tags = (0..=u16::MAX.into())
+            .flat_map(|admission| possible.map(|tag| AccountTag { admission, tag }));
         let own = tags.find(|it| it.address(&books.network(), books.firm()) == books.address());
         own.expect("the books' account follows from their firm and their first seed")
     }

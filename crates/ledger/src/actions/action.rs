@@ -24,8 +24,9 @@ pub const MAX_URL_BYTES: usize = 255;
 const BYTES_PER_WEIGHT: usize = 512;
 
 const TAG: Domain = Domain::new("trellis/account-tag");
-/// The first bytes of a tag that names its account's first key.
+/// A tag that names its account's first key has these bytes after its label.
 const RESERVING: &[u8] = b"firstkey";
+const LABEL_BYTES: usize = 4;
 const ADDRESS: Domain = Domain::new("trellis/account-address");
 const MANDATE: Domain = Domain::new("trellis/account-mandate");
 const PUBLIC_PART: Domain = Domain::new("trellis/append-public-part");
@@ -248,17 +249,20 @@ impl Append {
 }
 
 impl AccountOrigin {
-    /// A tag whose address only that key can open, and only under that name. With any other kind of tag, the sponsor's admin
-    /// can give the address to a key of its own, and so take what was paid there before the opening.
-    pub fn tag_for(name: &str, first_key: &PublicKey) -> Hash {
-        let mut tag = TAG.hash_of(&(name, first_key));
-        tag.0[..RESERVING.len()].copy_from_slice(RESERVING);
+    /// A tag whose address only that key can open. With any other kind of tag, the sponsor's admin can give the address to a
+    /// key of its own, and so take what was paid there before the opening.
+    ///
+    /// It keeps the first four bytes of `label`, which tell one key's accounts apart.
+    pub fn tag_for(label: &Hash, first_key: &PublicKey) -> Hash {
+        let mut tag = TAG.hash_of(first_key);
+        let start = [&label.0[..LABEL_BYTES], RESERVING].concat();
+        tag.0[..start.len()].copy_from_slice(&start);
         tag
     }
 
     pub(crate) fn is_kept_from(&self, mandate: &Mandate) -> bool {
-        self.tag.0.starts_with(RESERVING)
-            && self.tag != AccountOrigin::tag_for(&mandate.name, &mandate.key)
+        self.tag.0[LABEL_BYTES..].starts_with(RESERVING)
+            && self.tag != AccountOrigin::tag_for(&self.tag, &mandate.key)
     }
 
     /// A hash in the shape of a key, so nobody can sign as it.

@@ -23,15 +23,16 @@ fn seed_of(firm: &str) -> SecretKey {
 
 pub fn view_key(network: Hash, firm: &str) -> AccountView {
     let seed = seed_of(firm).seed();
+    let view = AccountKeys::from_seed(&seed).view;
     let origin = AccountOrigin {
         sponsor: firm.into(),
         admission: 0,
-        tag: AccountKeys::tag(&seed),
+        tag: AccountOrigin::tag_for(&AccountKeys::tag(&seed), &view.signer),
     };
     AccountView {
         network,
         account: origin.address(&network),
-        view_keys: vec![AccountKeys::from_seed(&seed).view],
+        view_keys: vec![view],
     }
 }
 

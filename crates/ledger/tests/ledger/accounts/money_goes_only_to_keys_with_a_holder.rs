@@ -1,4 +1,4 @@
-//! The two rules of protocol 3. Ledgers of protocol 2 must still replay as they were closed.
+//! Two rules of protocol 3. Ledgers of protocol 2 must still replay as they were closed.
 
 use trellis_ledger::accounts::*;
 use trellis_ledger::*;
@@ -56,7 +56,7 @@ fn a_signature_that_needs_no_secret_counts_for_nothing() {
 #[test]
 fn only_its_holder_opens_an_address_whose_tag_names_the_first_key() {
     let shops = AccountOrigin {
-        tag: AccountOrigin::tag_for("shop", &key(&signer("shop")).public()),
+        tag: AccountOrigin::tag_for(&Hash([7; 32]), &key(&signer("shop")).public()),
         ..origin("west", 0, "shop")
     };
     assert_refused_from_protocol_3(Rejection::OtherHolder, |net| {

@@ -1,5 +1,8 @@
 //! `trellis account`: opening a settlement account, replacing its key, and looking at accounts.
 
+mod emptying;
+mod recovery;
+
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -12,12 +15,13 @@ use trellis_client::wallet::format_amount;
 use trellis_ledger::accounts::{
     ACCOUNTS_PROTOCOL, AccountOrigin, Act, Action, Mandate, Opening, Rekeying,
 };
-use trellis_ledger::{Hash, PublicKey, Rejection};
+use trellis_ledger::{Domain, Hash, PublicKey, Rejection};
 
 use crate::files;
 use crate::remote::{Remote, block_on};
 use crate::signer::Signer;
 
+const LABEL: Domain = Domain::new("trellis/account-label");
 const WAIT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
@@ -64,6 +68,11 @@ pub enum Command {
         #[command(flatten)]
         remote: Remote,
     },
+    /// Replace an account's key without the old one, on the word of the admins of a quorum
+    #[command(subcommand)]
+    Recovery(recovery::Command),
+    /// Pay all that an account holds to one address
+    Empty(emptying::Args),
     /// Show an account, or all of them, by one node's word
     Show {
         address: Option<Address>,
@@ -136,6 +145,8 @@ pub fn run(command: Command) -> Result<ExitCode> {
                 let rekey = |_, mandate| Act::Rekey(Rekeying { mandate });
                 send(&remote.client()?, &mandate, &[key, old_key], rekey).await
             }
+            Command::Recovery(command) => recovery::run(command).await,
+            Command::Empty(args) => emptying::run(&args).await,
             Command::Show {
                 address,
                 json,
@@ -198,21 +209,14 @@ async fn mandate(
         .unwrap_or(0);
     let (tag, serial) = match accounts.iter().find(|it| !it.expelled && it.name == name) {
         Some(account) => (account.tag, account.serial.saturating_add(1)),
-        None => (AccountOrigin::tag_for(&name, &key), 0),
+        None => (AccountOrigin::tag_for(&LABEL.hash_of(&name), &key), 0),
     };
     let origin = AccountOrigin {
         sponsor,
         admission,
         tag,
     };
-    let digest = Mandate::digest(&origin.address(&network), &name, serial, &key);
-    let mandate = Mandate {
-        name,
-        serial,
-        key,
-        admin: admin.public(),
-        signature: admin.sign(&digest)?,
-    };
+    let mandate = admin.mandate(&origin.address(&network), name, serial, key)?;
     Ok(MandateFile {
         network,
         origin,

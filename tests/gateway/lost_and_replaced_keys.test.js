@@ -1,0 +1,69 @@
+// What a firm's account and certificate come to when a seed is lost, or an admin key is misused or replaced.
+
+import assert from "node:assert/strict";
+import { readFile, rm, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+
+import { Firm, http } from "./firms.js";
+import { Site, eventually, sqliteFile, startNetwork, trellis } from "./processes.js";
+
+let site, network, west, successor;
+
+const inSite = (name) => join(site.folder, name);
+const admin = (firm) => join(network.dir, "admin", `${firm}.key`);
+const account = (...words) => trellis("account", ...words, "--node", network.nodes[0].api);
+const refusal = (command) => command.then(assert.fail, ({ stderr }) => stderr);
+
+before(async () => {
+  site = await Site.open();
+  network = await startNetwork(site);
+  [west, successor] = ["west", "heir.north"].map((name) => new Firm(site, network, name, sqliteFile(site, name)));
+  await Promise.all([west.setUp([]), successor.setUp([west])]);
+});
+after(() => site?.close());
+
+test("a quorum of admins, and not the sponsor alone, frees the money of an account whose only seed is lost", async () => {
+  await west.addCustomer("ann", {}, { USD: "100", KES: "7" });
+  await successor.addCustomer("estate");
+  const [{ address }, estate] = [await west.account(), await successor.call("GET", "/v1/customers/estate")];
+  await eventually("the money is in the account", async () => (await west.account()).balances.length === 2);
+  await Promise.all(west.gateways.map((gateway) => gateway.kill()));
+  await rm(join(west.dir, "seed.key"));
+
+  const [key, file] = [inSite("new.key"), inSite("recovery.json")];
+  const holder = (await trellis("key", "new", key)).trim();
+  const draft = (firms, by) => account("recovery", "draft", address, "--holder", holder, "--firms", firms, "--delay-minutes", "0", "--key", admin(by), "--out", file);
+  assert.match(await refusal(draft("west", "west")), /quorum/);
+  assert.match(await refusal(draft("north,east,south", "north")), /sponsors the account/);
+  await draft("west,north,east", "west");
+  assert.match(await refusal(account("recovery", "send", file)), /yet to sign/);
+  for (const signer of [admin("north"), admin("east"), key]) assert.ok((await trellis("account", "recovery", "sign", file, "--key", signer)).includes(holder));
+  assert.match(await account("recovery", "send", file), /has the key/);
+
+  const empty = () => account("empty", address, "--to", estate.address, "--key", key);
+  assert.match(await empty(), /paid 100.00 USD\npaid 7.00 KES/);
+  assert.match(await empty(), /holds nothing/);
+  await eventually("the successor has it", async () => Object.keys(await successor.balances("estate")).length === 2);
+  assert.deepEqual(await successor.balances("estate"), { USD: "100.00", KES: "7.00" });
+});
+
+test("a sponsor cannot open a gateway's address for a key of its own", async () => {
+  const [folder, key] = [inSite("unopened"), inSite("admins-own.key")];
+  const said = await trellis("gateway", "init", folder, "--network", network.hash, "--firm", "east", "--node", network.nodes[0].api);
+  const word = said.match(/--gateway-key (\w+)/)[1].slice(0, -64) + (await trellis("key", "new", key)).trim();
+  await trellis("gateway", "certify", "--network", network.hash, "--firm", "east", "--gateway-key", word, "--key", admin("east"), "--out", inSite("own.json"));
+  const mandate = { network: network.hash, ...JSON.parse(await readFile(inSite("own.json"))).account };
+  await writeFile(inSite("mandate.json"), JSON.stringify(mandate));
+  assert.match(await refusal(account("open", inSite("mandate.json"), "--key", key)), /keeps that address for another/);
+});
+
+test("a gateway whose certificate a new admin key has revoked fails /ready until it is certified again", async () => {
+  const [{ url }] = successor.gateways;
+  const next = (await trellis("key", "new", admin("next"))).trim();
+  await trellis("trust", "propose", "--node", network.nodes[0].api, "--firm", "north", "--rotate-admin", next, "--key", admin("north"), "--key", admin("next"));
+  await eventually("/ready names the cause", async () => /not signed by the admin key/.test((await http(`${url}/ready`)).body.message));
+  await successor.certify(successor.gatewayKey, "next");
+  successor.gateways[0].signal("SIGHUP");
+  await successor.ready();
+});
