@@ -88,12 +88,13 @@ test("a node's word that a payment is confirmed counts for nothing, and its key 
 test("it follows a change of the trust map, also across a restart", async () => {
   const mapNow = async () => (await (await fetch(`${network.nodes[0].api}/v1/ledgers/latest`)).json()).header.trust_map;
   const [before, admin] = [await mapNow(), join(network.dir, "admin/north.key")];
-  const nextFile = join(site.folder, "next.key");
+  const nextFile = join(network.dir, "admin/next.key");
   const next = (await trellis("key", "new", nextFile)).trim();
   await trellis("trust", "propose", "--node", network.nodes[0].api, "--firm", "north", "--key", admin, "--key", nextFile, "--rotate-admin", next);
   assert.notEqual(await mapNow(), before);
   await firm.addCustomer("after-change", {}, { USD: "1" });
   await firm.gateways[0].kill();
+  await firm.certify(firm.gatewayKey, "next");
   firm.gateways[0].start();
   await firm.ready();
   await firm.addCustomer("after-restart", {}, { USD: "1" });
