@@ -270,7 +270,8 @@ func scopesAndPartnersAreEnforced(t *trial) {
 	must(json.Unmarshal(value(os.ReadFile(file)), &certificate))
 	must(os.Remove(file))
 	t.trellis("gateway", "certify", "--network", t.Hash.String(), "--firm", "a", "--key", "c/admin.key", "--out", file, "--gateway-key", certificate.Key)
-	sender.open()
+	sender.start()
+	await("only its certificate kept the gateway from being ready", sender.ready, func(r reply) bool { return has(r, "not signed by the admin key") })
 	require(lookUp(sender, 0).Name == "", "a gateway that its firm has not certified got a name")
 }
 
