@@ -253,6 +253,11 @@ impl Report {
         } = &self.status;
         match (stage, catch_up) {
             _ if self.status.slow_disk => "SLOW DISK: it sends clients to other nodes".into(),
+            (_, None) if let Some(last) = self.status.lost_up_to => format!(
+                "LEDGERS MISSING: its vote journal shows that it had closed those from {} to {last} at least; it goes on \
+                 only once a peer or an archive gives them back",
+                self.status.applied + 1
+            ),
             (Stage::Starting, _) => "STARTING: it has not heard from a quorum yet".into(),
             (Stage::CatchingUp, None) => "CATCHING UP".into(),
             (Stage::CatchingUp, Some(progress)) => {

@@ -17,9 +17,10 @@ use trellis_ledger::trust::{
 };
 use trellis_ledger::{Frozen, Genesis, Hash, Header, Rulebook, Seal};
 use trellis_replica::{
-    Answer, EditNotTaken, Evidence, History, Now, OutputState, Replica, Status, TryLater,
+    Answer, EditNotTaken, Evidence, History, Now, OutputState, Replica, Stage, Status, TryLater,
 };
 
+use crate::absences::Absences;
 use crate::answer_queue::Subscriber;
 use crate::clock::Clock;
 use crate::command::{AsOf, Command, QueuePlaces, QueuedPayment, Reply, Screened, Sought};
@@ -38,6 +39,8 @@ const HUNG_DISK_WAIT: Duration = Duration::from_secs(2);
 pub(crate) struct View {
     /// While this is false, nothing about the ledger may be shown to clients.
     pub serving: bool,
+    /// How many of the process's absences came before a quorum last showed how far the ledger is.
+    pub cleared_absences: u64,
     /// Durable, and readable through [`Handle::history`].
     pub tip: Header,
     pub roster: Arc<Roster>,
@@ -52,8 +55,9 @@ pub(crate) struct View {
 }
 
 impl View {
-    pub fn of(replica: &Replica, now: Now) -> View {
+    pub fn of(replica: &Replica, now: Now, cleared_absences: u64) -> View {
         View {
+            cleared_absences,
             serving: replica.is_serving(),
             tip: replica.state().tip().clone(),
             roster: replica.state().roster().clone(),
@@ -92,6 +96,7 @@ pub(crate) struct Handle {
     history: Arc<dyn History>,
     metrics: Arc<Metrics>,
     clock: Clock,
+    absences: Arc<Absences>,
 }
 
 impl Handle {
@@ -102,6 +107,7 @@ impl Handle {
         history: Arc<dyn History>,
         metrics: Arc<Metrics>,
         clock: Clock,
+        absences: Arc<Absences>,
     ) -> Handle {
         Handle {
             inbox,
@@ -114,6 +120,7 @@ impl Handle {
             history,
             metrics,
             clock,
+            absences,
         }
     }
 
@@ -129,6 +136,19 @@ impl Handle {
             Ok(view) if view.serving => Ok(view.clone()),
             _ => Err(Unavailable::NotServing),
         }
+    }
+
+    /// Whether the process has been away since the view was last shown to be the network's.
+    pub fn is_in_doubt(&self) -> bool {
+        self.view.borrow().cleared_absences < self.absences.count()
+    }
+
+    /// It also ends if the replica stops.
+    pub async fn until_out_of_doubt(&self) {
+        // An idle replica finds out at its next turn.
+        _ = self.ping().await;
+        let is_clear = |view: &View| view.cleared_absences >= self.absences.count();
+        _ = self.view.clone().wait_for(is_clear).await;
     }
 
     /// Notes that a client is about to see the replica's state after this ledger.
@@ -167,9 +187,14 @@ impl Handle {
     /// It waits for no write, so its tip is the last durable one.
     pub async fn status(&self) -> Result<Status, Unavailable> {
         let status = self.request(Command::Status).await?;
+        let is_in_doubt = self.is_in_doubt();
         let view = self.view.borrow();
         Ok(Status {
-            serving: status.serving && view.serving,
+            serving: status.serving && view.serving && !is_in_doubt,
+            stage: match status.stage {
+                Stage::Voting | Stage::Following if is_in_doubt => Stage::Starting,
+                stage => stage,
+            },
             tip: view.tip.clone(),
             ..status
         })

@@ -9,6 +9,7 @@
 //!
 //! [`DataFolder::init`] founds a node, once. [`run`] runs it.
 
+mod absences;
 mod answer_queue;
 pub mod api;
 mod api_config;
@@ -20,6 +21,7 @@ mod config;
 mod disk_keeper;
 mod error;
 mod folder;
+mod fork_herald;
 mod full_disk;
 mod handle;
 mod held_reads;

@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 use trellis_ledger::NEWEST_PROTOCOL;
+use trellis_ledger::trust::Roster;
 use trellis_ledger::{Genesis, SecretKey};
 use trellis_net::TlsCertificate;
-use trellis_replica::{Config, Halt, Replica, Storage, StorageError};
+use trellis_replica::{Config, Halt, History, Recovered, Replica, Storage, StorageError};
 use trellis_store::{Opened, Store, Unfinished, Writer, read_genesis, write_genesis};
 
+use crate::absences::Absences;
 use crate::answer_queue::AnswerQueue;
 use crate::api_config::Tokens;
 use crate::archive::{impatiently, serve_clients_on_this_thread};
@@ -34,7 +36,7 @@ use crate::turns::Turns;
 use crate::watchdog::Watchdog;
 use crate::writer_threads::WriterThreads;
 use crate::{
-    DataFolder, FolderError, FolderProblem, Hooks, NodeConfig, NodeError, api, join, key_file,
+    DataFolder, FolderError, FolderProblem, Hooks, NodeConfig, NodeError, api, fork_herald, join, key_file,
     logging,
 };
 
@@ -173,6 +175,9 @@ impl Node {
 
         keep_reserve(&self.config.data);
         let history = store.history();
+        if let Err(error) = self.tell_of_fork(&recovered, &*history) {
+            tracing::warn!("cannot tell peers of the fork: {error}");
+        }
         let turns = impatiently(|| self.assemble(store, recovered, writer))?;
         let _disk_keeper = DiskKeeper::start(
             &self.config,
@@ -230,6 +235,24 @@ impl Node {
             .map_or_else(|| self.folder.disk(), Ok)
     }
 
+    /// Does nothing unless the journal holds the proof of a recent fork.
+    fn tell_of_fork(&self, recovered: &Recovered, history: &dyn History) -> Result<(), NodeError> {
+        let Recovered { state, journal, .. } = recovered;
+        if let Some(fork) = journal.as_ref().and_then(|it| it.fork.as_ref())
+            && fork_herald::is_news(fork, state.tip(), Clock::start().now())
+        {
+            let links = self.bare_links(Some(state.roster().clone()), &Arc::default())?;
+            std::thread::scope(|it| _ = it.spawn(|| fork_herald::tell_peers(fork, history, links)));
+        }
+        Ok(())
+    }
+
+    /// For a node that has no replica.
+    fn bare_links(&self, roster: Option<Arc<Roster>>, inbox: &Arc<Inbox>) -> Result<Links, NodeError> {
+        let metrics = Arc::new(Metrics::new());
+        Links::start(&self.config, &self.key, roster, &self.hooks, inbox, &metrics)
+    }
+
     /// `None` if the node is stopped first.
     async fn fetch_genesis(
         &self,
@@ -240,14 +263,7 @@ impl Node {
         }
         let (network, inbox) = (self.config.network, Arc::new(Inbox::default()));
         tracing::info!(%network, "joining: fetching the genesis from the seeds");
-        let links = Links::start(
-            &self.config,
-            &self.key,
-            None,
-            &self.hooks,
-            &inbox,
-            &Arc::new(Metrics::new()),
-        )?;
+        let links = self.bare_links(None, &inbox)?;
         let (end, ended) = oneshot::channel();
         let fetch = move || drop(end.send(join::fetch_genesis(network, links)));
         let _joining = Thread::spawn("joining", Priority::Votes, fetch)?;
@@ -262,7 +278,7 @@ impl Node {
     fn assemble(
         &self,
         store: Store,
-        recovered: trellis_replica::Recovered,
+        recovered: Recovered,
         writer: Arc<Writer>,
     ) -> Result<Turns, NodeError> {
         let Node {
@@ -305,7 +321,8 @@ impl Node {
         let recaller = Recaller::start(history.clone(), inbox.clone())?;
         let safety_checker = SafetyChecker::start(&inbox)?;
         let history_server = HistoryServer::start(history.clone(), links.table.clone())?;
-        let (view, viewed) = watch::channel(View::of(&replica, clock.now()));
+        let (view, viewed) = watch::channel(View::of(&replica, clock.now(), 0));
+        let absences = Absences::start(clock);
         let (hung_disk, is_disk_hung) = watch::channel(false);
         let handle = Handle::new(
             inbox.clone(),
@@ -314,6 +331,7 @@ impl Node {
             history,
             metrics.clone(),
             clock,
+            absences.clone(),
         );
         let answers = Arc::new(AnswerQueue::default());
         let (tokens, indexes) = (tokens.subscribe(), folder.index());
@@ -330,6 +348,9 @@ impl Node {
             writers: WriterThreads::start(writer, metrics.clone())?,
             reads: Default::default(),
             last_view: None,
+            absences,
+            noted_absences: 0,
+            seals_due: None,
             closed: None,
             was_disk_slow: false,
             scheduler: Default::default(),

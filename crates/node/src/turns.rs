@@ -8,6 +8,7 @@ use tokio::sync::watch;
 use trellis_ledger::Ledger;
 use trellis_replica::{Effect, Halt, Listened, Now, Replica, Scheduler, Stage, TryLater};
 
+use crate::absences::Absences;
 use crate::answer_queue::AnswerQueue;
 use crate::checker::Checker;
 use crate::clock::Clock;
@@ -31,6 +32,10 @@ const PROGRESS_GAP_MS: u64 = 2_000;
 const CLOSED_GAP_MS: u64 = 900;
 /// For a turn that comes this long after the last, the sockets are read twice.
 const READ_AGAIN: Duration = Duration::from_millis(100);
+/// If no ledger follows the tip for this long, its seals get a sync of their own, so that they are archived with it.
+const SEALS_WAIT: Duration = Duration::from_millis(700);
+/// How long a node that is stopping waits for that sync.
+const LAST_SYNC: Duration = Duration::from_secs(2);
 const SLOW_TURN: Duration = Duration::from_millis(750);
 
 pub(crate) struct Turns {
@@ -48,8 +53,13 @@ pub(crate) struct Turns {
     pub writers: WriterThreads,
     pub reads: HeldReads,
     pub view: watch::Sender<View>,
-    /// Whether the replica was serving, and its tip, in the last view that went into `reads`.
-    pub last_view: Option<(bool, u64)>,
+    /// Whether the replica was serving, its tip, and the absences that were cleared, in the last view that went into `reads`.
+    pub last_view: Option<(bool, u64, u64)>,
+    pub absences: Arc<Absences>,
+    /// How many of them the replica has been told of.
+    pub noted_absences: u64,
+    /// When the tip's seals are to be synced. `None` once they are.
+    pub seals_due: Option<Instant>,
     /// The last ledger that has closed since the last report.
     pub closed: Option<Arc<Ledger>>,
     pub was_disk_slow: bool,
@@ -75,6 +85,7 @@ impl Turns {
         let (mut entries, mut reporter) = (Vec::new(), Reporter::default());
         loop {
             let began = Instant::now();
+            self.note_absence();
             self.take_in(&mut entries)?;
             let now = self.clock.now();
             if let Some(took) = self.writers.wait_for_news(began) {
@@ -83,6 +94,9 @@ impl Turns {
             let effects = self.watchdog.watch(|| self.replica.advance(now))?;
             self.hold_view(now);
             self.carry_out(effects, now);
+            if self.seals_due.take_if(|due| *due <= began).is_some() {
+                self.watchdog.watch(|| self.replica.sync_seals(now))?;
+            }
             reporter.report(&self.replica, now, self.closed.take().as_deref());
             self.note_length(began.elapsed());
 
@@ -97,15 +111,33 @@ impl Turns {
             // A timer that fell due during the turn says nothing about load.
             self.replica
                 .note_tick(awake.saturating_duration_since(next_turn.max(ended.min(tick))));
-            let until = checks_due.map_or(deadline, |due| due.min(deadline));
+            let until = [checks_due, self.seals_due].into_iter().flatten().fold(deadline, Ord::min);
             let Some(read_ms) = self.receive(began, until, &mut entries) else {
-                return Ok(());
+                return self.sync_last_seals();
             };
             self.replica.note_listened(Listened { sent_ms, read_ms });
             if checks_due.is_some_and(|due| due <= Instant::now()) {
                 self.checker.hurry();
             }
         }
+    }
+
+    fn note_absence(&mut self) {
+        let count = self.absences.count();
+        if std::mem::replace(&mut self.noted_absences, count) < count {
+            self.replica.note_absence(self.clock.now());
+        }
+    }
+
+    fn sync_last_seals(&mut self) -> Result<(), Halt> {
+        self.replica.sync_seals(self.clock.now())?;
+        let end = Instant::now() + LAST_SYNC;
+        while self.replica.durable_write() < self.replica.last_write()
+            && self.writers.wait_for_news(end).is_some()
+        {
+            self.replica.release(self.clock.now())?;
+        }
+        Ok(())
     }
 
     /// Meanwhile it hands out whatever becomes durable. Returns when it woke.
@@ -163,12 +195,17 @@ impl Turns {
 
     /// Clients see a new tip once it is durable.
     fn hold_view(&mut self, now: Now) {
+        let cleared = match self.replica.is_in_doubt() {
+            true => self.last_view.map_or(0, |(_, _, cleared)| cleared),
+            false => self.noted_absences,
+        };
         let latest = (
             self.replica.is_serving(),
             self.replica.state().tip().sequence,
+            cleared,
         );
         if self.last_view.replace(latest) != Some(latest) {
-            let (view, views) = (View::of(&self.replica, now), self.view.clone());
+            let (view, views) = (View::of(&self.replica, now, cleared), self.view.clone());
             (self.reads).hold(&self.replica, move || drop(views.send_replace(view)));
         }
     }
@@ -207,7 +244,10 @@ impl Turns {
                 Effect::Serve { to, request } => self.history_server.serve(to, request),
                 Effect::Recall(recall) => self.recaller.recall(recall),
                 Effect::Answers(answers) => self.answers.push_resolved(answers),
-                Effect::Closed(ledger) => self.closed = Some(ledger),
+                Effect::Closed(ledger) => {
+                    self.closed = Some(ledger);
+                    self.seals_due = Some(Instant::now() + SEALS_WAIT);
+                }
                 Effect::Relink(peers) => self.links.table.end_links(&peers),
                 Effect::Roster(roster) => {
                     self.checker.follow(roster.clone());

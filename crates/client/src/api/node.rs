@@ -129,6 +129,9 @@ pub struct NodeStatus {
     pub snapshots: Vec<u64>,
     /// It signs nothing up to this slot.
     pub fence: u64,
+    /// Set if its vote journal shows that it had closed ledgers after `applied`, up to this one at least. It needs them back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_up_to: Option<u64>,
     /// Nodes that it has a link with.
     pub linked: Vec<String>,
     /// Those of them that have left a ping unanswered for three seconds. In a stall it pings all that it trusts.

@@ -32,7 +32,7 @@ use super::pending::{self, ConfirmationTimes};
 use super::submit_queue::SubmitQueue;
 use crate::answer_queue::AnswerQueue;
 use crate::command::AsOf;
-use crate::handle::{Handle, View};
+use crate::handle::{Handle, Unavailable, View};
 
 /// How long a request waits for a worker thread.
 const WORKER_WAIT: Duration = Duration::from_secs(5);
@@ -83,6 +83,13 @@ impl Api {
     /// The ledger that a read which begins now must reflect.
     pub async fn served(&self) -> Result<View, Failure> {
         Ok(self.handle.served().await?)
+    }
+
+    pub fn check_not_in_doubt(&self) -> Result<(), Failure> {
+        match self.handle.is_in_doubt() {
+            true => Err(Unavailable::NotServing.into()),
+            false => Ok(()),
+        }
     }
 
     /// Whether the replica's thread responds. Strangers may ask, so one ping is sent at a time, and they share its outcome.

@@ -1,6 +1,7 @@
 //! Monotonic reads: a client names the last ledger that it saw, and gets no answer from an earlier one.
 //!
 //! A node cannot keep that promise alone, since a machine that is put back from a snapshot does not know what it has said since.
+//! It does its part once its clock shows the gap, by answering nothing until a quorum has shown it the present.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::Response;
+use tokio::time::{Instant, timeout_at};
 use trellis_client::api::{ErrorCode, MIN_LEDGER_HEADER, TIP_HEADER};
 
 use super::context::Api;
@@ -35,13 +37,18 @@ impl MinLedger {
 
     /// The tip only rises while the process runs, so whatever is read after this reflects that ledger.
     async fn wait(self, api: &Api) -> Result<(), Failure> {
+        let deadline = Instant::now() + WAIT;
+        if api.handle.is_in_doubt() {
+            _ = timeout_at(deadline, api.handle.until_out_of_doubt()).await;
+            api.check_not_in_doubt()?;
+        }
         let MinLedger(wanted) = self;
         let tip = || api.handle.view().borrow().tip.sequence;
         if tip() < wanted {
             // A node that is catching up would only keep the client from trying another.
             let mut views = api.handle.view().clone();
             let over = views.wait_for(|view| view.tip.sequence >= wanted || !view.serving);
-            _ = tokio::time::timeout(WAIT, over).await;
+            _ = timeout_at(deadline, over).await;
         }
         match tip() {
             tip if tip >= wanted => Ok(()),

@@ -168,6 +168,12 @@ impl VoteJournal {
             .map(|(sequence, _)| sequence)
     }
 
+    /// The last ledger that we are known to have applied, if that is after `tip`.
+    pub fn lost_up_to(&self, tip: u64) -> Option<u64> {
+        let closed = self.closed_after(tip).last().copied();
+        closed.max(Some(self.once_applied()).filter(|it| *it > tip))
+    }
+
     /// The statements of ours in `slot` that we remember, and those that peers have shown us.
     fn known_in(&self, slot: u64) -> impl Iterator<Item = Envelope> {
         let shown = self.journal.forgotten.get(&slot).into_iter().flatten();

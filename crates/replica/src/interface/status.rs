@@ -39,6 +39,8 @@ pub struct Status {
     pub snapshots: Vec<u64>,
     /// It signs nothing up to this slot.
     pub fence: u64,
+    /// Set if its vote journal shows that it had closed ledgers after its tip, up to this one at least.
+    pub lost_up_to: Option<u64>,
     /// Nodes that it has a link with.
     pub linked: Vec<String>,
     /// Those of them that have left a ping unanswered for three seconds. In a stall it pings all that it trusts.

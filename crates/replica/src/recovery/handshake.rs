@@ -41,6 +41,8 @@ pub(super) struct Handshake {
     /// A quorum has had its chance to show us a statement that we forgot.
     heard_quorum: bool,
     serving: bool,
+    /// The process has been away since a quorum last responded, so its memory may be a snapshot's.
+    is_in_doubt: bool,
     /// The highest slot in which we were shown such a statement.
     pub forgotten_slot: u64,
 }
@@ -55,6 +57,7 @@ impl Handshake {
             cached: None,
             heard_quorum: false,
             serving: false,
+            is_in_doubt: false,
             forgotten_slot: 0,
         }
     }
@@ -83,7 +86,7 @@ impl Handshake {
     }
 
     fn is_asking(&self, journal: &VoteJournal) -> bool {
-        !self.serving || journal.has_amnesia()
+        !self.serving || self.is_in_doubt || journal.has_amnesia()
     }
 
     fn request(&self, view: &View, unreached: Vec<PublicKey>) -> Message {
@@ -261,6 +264,18 @@ impl Recovery {
         self.handshake.serving && view.can_follow_slots()
     }
 
+    /// Asks a quorum afresh how far it has come. Our votes go on meanwhile.
+    pub fn doubt_memory(&mut self, cx: &mut Context) {
+        let handshake = &mut self.handshake;
+        (handshake.nonce, handshake.is_in_doubt) = (cx.rng.next_hash(), true);
+        handshake.responses.clear();
+        handshake.ask_again(cx);
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.handshake.is_in_doubt
+    }
+
     /// Until then we must not vote.
     pub fn has_heard_quorum(&self) -> bool {
         self.handshake.heard_quorum
@@ -324,7 +339,7 @@ impl Recovery {
         if cx.tip() < height {
             return Ok(None);
         }
-        handshake.serving = true;
+        (handshake.serving, handshake.is_in_doubt) = (true, false);
         if !journal.has_amnesia() {
             return Ok(None);
         }

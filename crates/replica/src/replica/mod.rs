@@ -160,6 +160,19 @@ impl Replica {
         self.halt.is_none() && self.recovery.is_serving(&self.shared.view())
     }
 
+    /// Tells that the clock has jumped. The machine was paused, or was put back with its memory, and nothing on it says which.
+    pub fn note_absence(&mut self, now: Now) {
+        if self.halt.is_none() {
+            self.shared.set_time(now);
+            self.recovery.doubt_memory(&mut self.shared.context());
+        }
+    }
+
+    /// From [`Replica::note_absence`] until we are again as far as we can ever have been before.
+    pub fn is_in_doubt(&self) -> bool {
+        self.recovery.is_in_doubt()
+    }
+
     /// What we know of a payment by its id alone.
     pub fn payment(&self, id: &Hash) -> Answer {
         if !self.is_serving() {
@@ -369,6 +382,7 @@ impl Replica {
                     .map(|it| it.header.sequence),
             ),
             fence: self.consensus.journal().fence(),
+            lost_up_to: self.consensus.journal().lost_up_to(view.tip()),
             linked: roster.names(&view.peers.linked()),
             silent: roster.names(&self.liveness.silent(view)),
             present: roster.names(&view.present()),

@@ -52,6 +52,17 @@ impl Replica {
         self.shared.note_sync(took.as_millis() as u64);
     }
 
+    /// Seals become durable with the ledger after theirs. Call this between turns if none may follow for a while.
+    pub fn sync_seals(&mut self, now: Now) -> Result<(), Halt> {
+        if self.halt.is_none() {
+            self.shared.set_time(now);
+            self.seals.save_now(&mut self.shared.context())?;
+            self.shared.context().disk.require_sync();
+            self.end_turn();
+        }
+        Ok(())
+    }
+
     pub(super) fn end_turn(&mut self) {
         let entries = self.consensus.take_unwritten();
         let holds_from = self.consensus.journal().first_ledger_held_by(&entries);

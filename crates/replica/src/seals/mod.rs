@@ -242,6 +242,10 @@ impl Seals {
         if cx.now.steady_ms < self.saved_ms + SAVE_INTERVAL_MS && !cx.disk.will_sync() {
             return Ok(());
         }
+        self.save_now(cx)
+    }
+
+    pub fn save_now(&mut self, cx: &mut Context) -> Result<(), Halt> {
         self.saved_ms = cx.now.steady_ms;
         for sequence in self.book.unsaved_up_to(cx.tip()) {
             if let Some(header) = cx.chain.header(sequence)? {

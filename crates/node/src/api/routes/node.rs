@@ -42,6 +42,7 @@ pub(super) async fn node_status(
         lacks: status.gaps.iter().map(from_replica::ledger_range).collect(),
         snapshots: status.snapshots,
         fence: status.fence,
+        lost_up_to: status.lost_up_to,
         linked: status.linked,
         silent: status.silent,
         present: status.present,
@@ -154,6 +155,7 @@ pub(super) async fn health(api: Context) -> Result<&'static str, Failure> {
     responses((status = 200, description = "Yes", body = String, content_type = "text/plain")))]
 pub(super) async fn ready(api: Context) -> Result<&'static str, Failure> {
     api.check_health().await?;
+    api.check_not_in_doubt()?;
     match api.served().await?.refusal {
         None | Some(TryLater::Overloaded) => Ok("ready\n"),
         Some(why) => Err(why.into()),

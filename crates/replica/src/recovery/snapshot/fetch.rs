@@ -15,6 +15,8 @@ use crate::{CatchUpStatus, Halt, HistoryRequest, Now, SnapshotProgress};
 
 pub(super) enum Outcome {
     Unfinished,
+    /// Its state shows that this ledger changed the map, and we have not followed the changes that far.
+    PastAChange(u64),
     /// The store has all of the snapshot, and will start from it.
     Stored,
 }
@@ -72,6 +74,7 @@ impl Fetch {
         });
     }
 
+    /// Every change of the map up to ledger `followed_to` is proved to us.
     pub fn receive(
         &mut self,
         cx: &mut Context,
@@ -79,6 +82,7 @@ impl Fetch {
         from: PublicKey,
         part: Part,
         bytes: Vec<u8>,
+        followed_to: u64,
     ) -> Result<Outcome, Halt> {
         if !self.parts.pieces().any(|it| it == part) {
             return Ok(Outcome::Unfinished);
@@ -92,7 +96,14 @@ impl Fetch {
             return Ok(Outcome::Unfinished);
         }
         (self.parts_done, self.last_part_ms) = (self.parts_done + 1, cx.now.steady_ms);
-        self.keep(cx, part, bytes)?;
+        if let Some(state) = self.keep(cx, part, bytes)? {
+            let last_change = state.map_changes().last().map(|(it, _)| it.sequence);
+            if let Some(change) = last_change.filter(|it| *it > followed_to) {
+                return Ok(Outcome::PastAChange(change));
+            }
+            let chunks = cx.disk.begin_snapshot(&state, &self.manifest)?;
+            self.parts.want(chunks.into_iter().map(Part::Chunk));
+        }
         if self.parts.pieces_left() > 0 {
             return Ok(Outcome::Unfinished);
         }
@@ -101,8 +112,8 @@ impl Fetch {
         Ok(Outcome::Stored)
     }
 
-    /// Keeps a part that has the right hash, and adds those that it leads to.
-    fn keep(&mut self, cx: &mut Context, part: Part, bytes: Vec<u8>) -> Result<(), Halt> {
+    /// Keeps a part that has the right hash, and adds those that it leads to. Returns the state if that completes it.
+    fn keep(&mut self, cx: &mut Context, part: Part, bytes: Vec<u8>) -> Result<Option<State>, Halt> {
         let unsound = Halt::UnsoundSnapshot(self.sequence());
         match part {
             Part::Manifest => {
@@ -116,13 +127,12 @@ impl Fetch {
                 if self.pieces.len() == self.manifest.pieces.len() {
                     let state = borsh::from_slice(&self.encoded_contents()).ok();
                     let state = state.filter(|it| self.fits(cx, it)).ok_or(unsound)?;
-                    let chunks = cx.disk.begin_snapshot(&state, &self.manifest)?;
-                    self.parts.want(chunks.into_iter().map(Part::Chunk));
+                    return Ok(Some(state));
                 }
             }
             Part::Chunk(index) => cx.disk.keep_snapshot_chunk(index, &bytes)?,
         }
-        Ok(())
+        Ok(None)
     }
 
     /// No honest node signs a snapshot for which this is false.

@@ -194,11 +194,18 @@ impl Recovery {
     ) -> Result<(), Halt> {
         // The store gives up a snapshot as soon as the tip reaches it.
         let is_meant = |fetch: &&mut Fetch| fetch.sequence() == sequence && cx.tip() < sequence;
-        let Some(fetch) = self.snapshot.fetch.as_mut().filter(is_meant) else {
+        let SnapshotSync { fetch, search, .. } = &mut self.snapshot;
+        let Some((fetch, search)) = fetch.as_mut().filter(is_meant).zip(search.as_mut()) else {
             return Ok(());
         };
-        match fetch.receive(cx, &mut self.sources, from, part, bytes)? {
+        let followed_to = search.map_sequence(cx);
+        match fetch.receive(cx, &mut self.sources, from, part, bytes, followed_to)? {
             Outcome::Unfinished => Ok(()),
+            Outcome::PastAChange(change) => {
+                search.must_follow_to(change);
+                self.snapshot.fetch = None;
+                Ok(())
+            }
             Outcome::Stored => Err(Halt::SnapshotFetched(sequence)),
         }
     }

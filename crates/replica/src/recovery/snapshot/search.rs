@@ -37,6 +37,8 @@ pub(super) struct Search {
     /// Of each linked peer that claims to be far ahead.
     offers: BTreeMap<PublicKey, PeerOffer>,
     later_map: Option<LaterMap>,
+    /// The last ledger that changed the map, as far as the state of a proved snapshot has shown.
+    known_change: u64,
     /// The peer that we have asked for changes of the map, and when we may ask another.
     asked_for_changes: Option<PublicKey>,
     next_changes_ms: u64,
@@ -49,6 +51,7 @@ impl Search {
         Search {
             offers: BTreeMap::new(),
             later_map: None,
+            known_change: 0,
             asked_for_changes: None,
             next_changes_ms: 0,
             tip: view.tip(),
@@ -201,6 +204,12 @@ impl Search {
         Ok(true)
     }
 
+    /// Changes can lead back to the map that we have, and then no header shows them. Each must be proved all the same:
+    /// it may be a restart that we were not given, and those who come after us need its proof.
+    pub fn must_follow_to(&mut self, change: u64) {
+        self.known_change = self.known_change.max(change);
+    }
+
     pub fn is_tip_stuck(&self, now: Now) -> bool {
         now.steady_ms >= self.tip_moved_ms + SNAPSHOT_STALL_MS
     }
@@ -250,7 +259,7 @@ impl Search {
             .map_or(view.membership, |later| &later.membership)
     }
 
-    fn map_sequence(&self, view: &View) -> u64 {
+    pub fn map_sequence(&self, view: &View) -> u64 {
         self.later_map
             .as_ref()
             .map_or(view.tip(), |later| later.sequence)
@@ -260,5 +269,6 @@ impl Search {
     fn has_map_for(&self, view: &View, snapshot: &Snapshot) -> bool {
         snapshot.header.sequence <= self.map_sequence(view)
             || snapshot.header.trust_map == self.membership(view).roster.hash()
+                && self.known_change <= self.map_sequence(view)
     }
 }
