@@ -11,7 +11,7 @@ use trellis_ledger::trust::Follower;
 use trellis_ledger::{Hash, Proof, ProofError, Receipt, Verifier};
 use trellis_node::{NodeConfig, open_archive};
 use trellis_replica::{History, MapHistory};
-use trellis_store::{ArchivedHistory, Restored};
+use trellis_store::{ArchiveFlaw, ArchivedHistory, Restored};
 
 use crate::files;
 
@@ -78,6 +78,7 @@ fn restore(args: &RestoreArgs) -> Result<ExitCode> {
         replayed_from,
         tip,
         archived,
+        lost_up_to,
     } = trellis_node::restore(&config, source, args.all_history, show)?;
     bar.finish_and_clear();
     println!(
@@ -87,6 +88,12 @@ fn restore(args: &RestoreArgs) -> Result<ExitCode> {
         println!(
             "The archive goes on to ledger {archived}, but the next is missing or damaged there, or no quorum's seals vouch for it.\n\
              The node gets those from its peers. If they have none either, restore from another firm's archive as well."
+        );
+    }
+    if let Some(last) = lost_up_to {
+        println!(
+            "Its vote journal shows that it had closed the ledgers up to {last} at least. It goes on only once a peer or an\n\
+             archive gives those back. If no node and no archive has them, the network stays halted."
         );
     }
     println!("Start it: trellis node {}", args.config.display());
@@ -100,8 +107,20 @@ fn receipt(args: &ReceiptArgs) -> Result<ExitCode> {
         found == args.network,
         "the archive is of the network {found}"
     );
+    if let Some(sequence) = history.open_fork()? {
+        println!("No receipt: {}.", ArchiveFlaw::OpenFork(sequence));
+        return Ok(ExitCode::FAILURE);
+    }
     let Some(receipt) = find_receipt(&*history, args)? else {
-        println!("The archive has no ledger that applied this payment.");
+        match args.ledger {
+            Some(only) => println!(
+                "Ledger {only} did not apply this payment. Another may have: leave out --ledger to search them all."
+            ),
+            None => println!(
+                "The archive has no ledger that applied this payment. It ends at ledger {}, and a later one may have.",
+                history.tip()
+            ),
+        }
         return Ok(ExitCode::FAILURE);
     };
     let ledger = receipt.header.sequence;

@@ -11,7 +11,7 @@ use trellis_ledger::trust::Roster;
 use trellis_ledger::{Genesis, SecretKey};
 use trellis_net::TlsCertificate;
 use trellis_replica::{Config, Halt, History, Recovered, Replica, Storage, StorageError};
-use trellis_store::{Opened, Store, Unfinished, Writer, read_genesis, write_genesis};
+use trellis_store::{Archiver, Opened, Store, Unfinished, Writer, read_genesis, write_genesis};
 
 use crate::absences::Absences;
 use crate::answer_queue::AnswerQueue;
@@ -43,8 +43,8 @@ use crate::{
 /// Damage that reopening does not cure must not become a busy loop.
 const REOPEN_GAP: Duration = Duration::from_secs(2);
 
-/// How long a node that is stopping goes on copying its last ledgers to the archive.
-const LAST_ARCHIVING: Duration = Duration::from_secs(20);
+/// How long a node that is stopping goes on copying its last ledgers to the archive. The whole stop should fit in 20 s.
+const LAST_ARCHIVING: Duration = Duration::from_secs(17);
 
 /// Runs a node until SIGTERM or SIGINT. On SIGHUP it reloads the API's clients and certificate.
 pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
@@ -108,6 +108,13 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
             Err(NodeError::Halt(halt @ Halt::SnapshotFetched(_))) => {
                 tracing::info!("reopening the store: {halt}");
                 continue;
+            }
+            Err(NodeError::Halt(halt @ Halt::Forked { sequence, .. })) => {
+                drop(runtime);
+                if let Err(error) = self.with_archiver(|mut it, _| it.note_fork(sequence)) {
+                    tracing::warn!("cannot note the fork in the archive: {error}");
+                }
+                return Err(halt.into());
             }
             Err(error) => return Err(error),
             Ok(()) => {
@@ -206,6 +213,19 @@ impl Node {
 
     /// After the replica has stopped, so that the archive gets its very last ledger.
     fn finish_archive(&self) -> Result<(), NodeError> {
+        self.with_archiver(|mut archiver, recovered| {
+            archiver.finish(&Unfinished {
+                proposals: recovered.proposals,
+                batches: recovered.batches.into_iter().map(|it| it.0).collect(),
+            })
+        })
+    }
+
+    /// For a node whose replica has stopped. It does nothing if there is no archive.
+    fn with_archiver(
+        &self,
+        work: impl FnOnce(Archiver, Recovered) -> Result<(), StorageError>,
+    ) -> Result<(), NodeError> {
         let Some(archive) = self.config.archive.open()? else {
             return Ok(());
         };
@@ -214,18 +234,9 @@ impl Node {
             self.disk()?,
             self.config.store_options(&self.key, Some(&archive))?,
         )?;
-        let unfinished = Unfinished {
-            proposals: opened.recovered.proposals,
-            batches: opened
-                .recovered
-                .batches
-                .into_iter()
-                .map(|(batch, _)| batch)
-                .collect(),
-        };
         opened
             .archiver
-            .map_or(Ok(()), |mut archiver| Ok(archiver.finish(&unfinished)?))
+            .map_or(Ok(()), |archiver| Ok(work(archiver, opened.recovered)?))
     }
 
     fn disk(&self) -> std::io::Result<Arc<dyn trellis_store::Disk>> {

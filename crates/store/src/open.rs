@@ -112,6 +112,7 @@ impl Store {
             staged_for: staged_sequence(&shared.files)?,
         };
         store.mend_outputs()?;
+        store.want_other_damaged_outputs(&state)?;
         let proposals = open.into_iter().map(|(proposal, _)| proposal).collect();
         Ok(Opened {
             store,

@@ -55,6 +55,8 @@ pub struct Restored {
     pub tip: u64,
     /// The archive's. Those in between are missing, damaged, or lack a quorum's seals.
     pub archived: u64,
+    /// Set if the vote journal shows that the node had closed ledgers after `tip`, up to this one at least.
+    pub lost_up_to: Option<u64>,
 }
 
 /// `after_sync` is called now and then with the store, so that the caller can show progress and keep to a disk budget.
@@ -116,7 +118,10 @@ pub fn restore(
             restart,
         });
     }
+    let journal = opened.recovered.journal.as_ref();
+    let closed = journal.and_then(|it| it.closed.keys().next_back().copied());
     Ok(Restored {
+        lost_up_to: closed.filter(|it| *it > proved),
         replayed_from,
         tip: proved,
         archived: history.tip(),
@@ -170,18 +175,20 @@ fn fetch_newest_snapshot(
             Err(StorageError::Damaged(what)) => {
                 tracing::warn!("{what} is missing or damaged in the archive")
             }
-            outcome => return outcome.map(|()| true),
+            Ok(false) => {}
+            outcome => return outcome,
         }
     }
     Ok(false)
 }
 
+/// False if the snapshot lies behind a restart that is not installed. A replay stops at that restart, and names it.
 fn fetch_snapshot(
     archive: &dyn Archive,
     RestorePoint { snapshot, gaps }: RestorePoint,
     history: &ArchivedHistory,
     store: &mut Store,
-) -> Result<(), StorageError> {
+) -> Result<bool, StorageError> {
     let sequence = snapshot.header.sequence;
     let lost = || StorageError::Damaged(format!("a part of the snapshot of ledger {sequence}"));
     let part = |hash| get_part(archive, sequence, hash)?.ok_or_else(lost);
@@ -194,6 +201,11 @@ fn fetch_snapshot(
     let state = state
         .filter(|it| it.network() == history.genesis().hash())
         .ok_or_else(lost)?;
+    let enacted = state.map_changes().iter().map(|(_, edit)| edit);
+    let pending = state.governance().pending().into_iter().map(|it| &it.edit);
+    if !(enacted.chain(pending)).all(|edit| store.shared.options.restarts.allow(edit)) {
+        return Ok(false);
+    }
     for index in store.begin_snapshot(&state, &manifest)? {
         store.keep_snapshot_chunk(index, &part(manifest.chunks[index as usize].hash)?)?;
     }
@@ -203,7 +215,8 @@ fn fetch_snapshot(
         copy_commits(history, header.sequence, store)?;
     }
     copy_recent_ledgers(history, &snapshot.header, store)?;
-    store.commit_staging(&contents, &manifest, Some(gaps))
+    store.commit_staging(&contents, &manifest, Some(gaps))?;
+    Ok(true)
 }
 
 /// A start reads the last few minutes' ledgers, and must not need the archive for them, wherever the restore has stopped.

@@ -13,6 +13,8 @@ use crate::FORMAT_VERSION;
 use crate::archive::{Archive, get, list, put_and_verify};
 use crate::gaps::Gaps;
 
+pub(crate) const RESTORE_POINTS: &str = "restore-points";
+pub(crate) const SNAPSHOTS: &str = "snapshots";
 const SIGNED: Domain = Domain::new("trellis/restore-point");
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -23,7 +25,7 @@ pub(crate) struct RestorePoint {
 }
 
 fn folder_of(owner: &PublicKey) -> String {
-    format!("restore-points/{owner}")
+    format!("{RESTORE_POINTS}/{owner}")
 }
 
 impl RestorePoint {
@@ -38,6 +40,11 @@ impl RestorePoint {
         put_and_verify(archive, &format!("{folder}/{sequence:012}"), &bytes)
     }
 
+    pub fn signed_by(owner: &PublicKey, bytes: &[u8]) -> Option<RestorePoint> {
+        let (point, signature) = borsh::from_slice::<(RestorePoint, Signature)>(bytes).ok()?;
+        owner.verifies(&point.digest(), &signature).then_some(point)
+    }
+
     /// Of those that `owner` has signed for a ledger below `end`.
     pub fn newest(
         archive: &dyn Archive,
@@ -48,9 +55,8 @@ impl RestorePoint {
         names.sort();
         for name in names.iter().rev() {
             let bytes = get(archive, name)?.unwrap_or_default();
-            if let Ok((point, signature)) = borsh::from_slice::<(RestorePoint, Signature)>(&bytes)
+            if let Some(point) = RestorePoint::signed_by(owner, &bytes)
                 && point.snapshot.header.sequence < end
-                && owner.verifies(&point.digest(), &signature)
             {
                 return Ok(Some(point));
             }
@@ -59,8 +65,8 @@ impl RestorePoint {
     }
 }
 
-fn part_name(sequence: u64, hash: Hash) -> String {
-    format!("snapshots/{sequence:012}/{hash}")
+pub(crate) fn part_name(sequence: u64, hash: Hash) -> String {
+    format!("{SNAPSHOTS}/{sequence:012}/{hash}")
 }
 
 pub(crate) fn put_part(

@@ -16,6 +16,7 @@ use trellis_books::AccountView;
 use trellis_client::restarts;
 use trellis_ledger::Hash;
 use trellis_ledger::trust::Restarts;
+use trellis_store::inspect;
 
 use crate::remote::Access;
 use auditor::{Auditor, Flaw, Stop, Tally};
@@ -88,7 +89,10 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         ),
     };
     let flaw = match outcome {
-        Ok(()) => None,
+        Ok(()) => match &source.archive {
+            Some(archive) => inspect(&**archive)?.map(|it| format!("the ledgers are in order, but {it}")),
+            None => None,
+        },
         Err(Stop::Flaw(flaw)) => Some(flaw.to_string()),
         Err(Stop::Failed(error)) => {
             return Err(error.context(format!("stopped after ledger {}", tally.ledgers)));

@@ -19,6 +19,8 @@ pub struct Source {
     pub genesis: Arc<Genesis>,
     /// As it was when the audit began.
     pub tip: u64,
+    /// Set if it is an archive alone.
+    pub archive: Option<Arc<dyn Archive>>,
     kind: Kind,
 }
 
@@ -49,8 +51,10 @@ impl Source {
     }
 
     fn archive(location: &str) -> Result<Source> {
-        let history = Arc::new(ArchivedHistory::open(open_archive(location)?)?);
+        let archive = open_archive(location)?;
+        let history = Arc::new(ArchivedHistory::open(archive.clone())?);
         Ok(Source {
+            archive: Some(archive),
             genesis: history.genesis(),
             tip: history.last_named()?,
             kind: Kind::Stored {
@@ -69,6 +73,7 @@ impl Source {
         Ok(Source {
             genesis,
             tip,
+            archive: None,
             kind: Kind::Api {
                 client: Box::new(client),
                 runtime,
@@ -95,6 +100,7 @@ impl Source {
         Ok(Source {
             genesis: history.genesis(),
             tip: history.tip(),
+            archive: None,
             kind: Kind::Stored {
                 history,
                 _lock: Some(folder),

@@ -14,10 +14,10 @@ pub(super) const FORMAT: u8 = 1;
 /// A bundle stays within one folder of this many ledgers, so that a short listing finds it.
 pub(crate) const FOLDER_LEDGERS: u64 = 65_536;
 const LEDGERS: &str = "ledgers";
-const UNFINISHED: &str = "unfinished";
+pub(crate) const UNFINISHED: &str = "unfinished";
 /// Readers mostly go through the ledgers in order, and seldom more than a few at a time.
 const CACHED_BUNDLES: usize = 3;
-pub(super) const OBJECT: Domain = Domain::new("trellis/archive-object");
+pub(crate) const OBJECT: Domain = Domain::new("trellis/archive-object");
 
 /// All that a bundle's name says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -10,7 +10,7 @@ use trellis_ledger::{Commit, Genesis, Header, Ledger, MapChanges, Output, Seal, 
 use trellis_replica::{History, StorageError};
 
 use super::{
-    Abandoned, Archive, BundleCache, BundleId, Entry, FOLDER_LEDGERS, GENESIS, LOST, LateId,
+    Abandoned, Archive, BundleCache, BundleId, Entry, FOLDER_LEDGERS, ForkNotes, GENESIS, LOST, LateId,
     Unfinished, Volume, add_late_seals, get, get_genesis_chunk, most_commits, unreachable,
 };
 
@@ -56,6 +56,11 @@ impl ArchivedHistory {
         let bundles = BundleId::list_all(archive)?;
         let lost = named.filter(|last| bundles.iter().all(|it| it.last < *last));
         Ok(lost.unwrap_or(self.tip()))
+    }
+
+    /// The ledger at which the archive's node found a fork, while nothing shows that the firms have kept this chain.
+    pub fn open_fork(&self) -> Result<Option<u64>, StorageError> {
+        Ok(ForkNotes::list(&*self.archive)?.open_at())
     }
 
     /// From the sound bundle that begins nearest before it.

@@ -5,6 +5,7 @@
 
 mod abandoned;
 mod bundle;
+mod fork_notes;
 mod history;
 mod late;
 mod recent;
@@ -17,10 +18,11 @@ use trellis_replica::StorageError;
 
 pub(crate) use abandoned::Abandoned;
 pub use bundle::Unfinished;
-pub(crate) use bundle::{Bundle, BundleCache, BundleId, Entry, FOLDER_LEDGERS};
+pub(crate) use bundle::{Bundle, BundleCache, BundleId, Entry, FOLDER_LEDGERS, OBJECT, UNFINISHED};
+pub(crate) use fork_notes::ForkNotes;
 pub use history::ArchivedHistory;
 pub(crate) use late::{Late, LateId, add_late_seals, most_commits};
-pub(crate) use volume::{Volume, VolumeCache};
+pub(crate) use volume::{HEADERS, Volume, VolumeCache};
 
 pub(crate) const README: &str = "README.txt";
 pub(crate) const README_TEXT: &str = include_str!("README.txt");

@@ -13,7 +13,7 @@ use super::bundle::{FORMAT, decode};
 use super::recent::Recent;
 use super::{Archive, get, highest_in_names, list, put_and_verify};
 
-const HEADERS: &str = "headers";
+pub(crate) const HEADERS: &str = "headers";
 /// A full one takes 19 MB.
 const CACHED_VOLUMES: usize = 2;
 
@@ -47,6 +47,13 @@ impl Volume {
         headers.iter().map(|it| it.sequence).eq(self.ledgers())
             && headers.last() == Some(&self.last)
             && headers.windows(2).all(is_linked)
+    }
+
+    /// The volume that an object's bytes make up, if they are linked headers.
+    pub fn of(bytes: &[u8]) -> Option<Volume> {
+        let headers = decode::<Vec<Header>>(bytes)?;
+        let (first, last) = (headers.first()?.sequence, headers.last()?.clone());
+        Some(Volume { first, last }).filter(|it| it.has(&headers))
     }
 
     /// `headers` are those that it [`Volume::has`].

@@ -24,8 +24,8 @@ use self::snapshots::SnapshotCopier;
 use self::volumes::Volumes;
 use crate::Name;
 use crate::archive::{
-    Archive, Bundle, BundleId, Entry, GENESIS, Late, LateId, README, README_TEXT, Unfinished,
-    Volume, genesis_chunk_name, get, put_and_verify, unreachable,
+    Archive, Bundle, BundleId, Entry, ForkNotes, GENESIS, Late, LateId, README, README_TEXT, Unfinished,
+    Volume, genesis_chunk_name, get, get_genesis_chunk, put_and_verify, unreachable,
 };
 use crate::compaction::needed_bytes;
 use crate::identity::Identity;
@@ -158,6 +158,9 @@ impl Archiver {
             self.identify()?;
             let tip = *run.end();
             let is_past = compare_newest(&*self.archive, &*self.shared, run)?;
+            if is_past {
+                ForkNotes::list(&*self.archive)?.close(&*self.archive)?;
+            }
             self.compared_tip = (!is_past).then_some(tip);
         }
         Ok(())
@@ -280,7 +283,28 @@ impl Archiver {
             return Err(StorageError::Damaged(what));
         }
         unfinished.put(&*self.archive, self.shared.tip())?;
+        self.archive_seals_on_tip()?;
         self.archive_seals().map(drop)
+    }
+
+    /// No later ledger proves the tip, and its bundle may have been written before all its seals had come.
+    fn archive_seals_on_tip(&mut self) -> Result<(), StorageError> {
+        let tip = self.shared.tip();
+        let seals = self.shared.seals_at_hand(tip)?;
+        if let Some(id) = self.shared.catalog.bundle_of(tip)
+            && let Some(bundle) = Bundle::get(&*self.archive, id)?
+            && let Some(entry) = bundle.entry(tip)
+            && seals.iter().any(|seal| !entry.seals.contains(seal))
+        {
+            self.archive_late(tip, &seals)?;
+        }
+        Ok(())
+    }
+
+    /// For a node that has found a fork at this ledger. The note stands until a node has gone on past the archive's end.
+    pub fn note_fork(&mut self, sequence: u64) -> Result<(), StorageError> {
+        self.identify()?;
+        ForkNotes::list(&*self.archive)?.open(&*self.archive, sequence)
     }
 
     fn seals_on_map_changes(&self) -> Result<BTreeMap<u64, Vec<Seal>>, StorageError> {
@@ -337,6 +361,9 @@ impl Archiver {
         if index == genesis.chunks.len() as u64 {
             put_and_verify(archive, GENESIS, &encode(&**genesis))?;
             self.next_chunk = None;
+        } else if get_genesis_chunk(archive, genesis, index)?.is_some() {
+            // An earlier run has come this far, and a node that is stopping has no time to write it all again.
+            self.next_chunk = Some(index + 1);
         } else if let Some(outputs) = self.shared.genesis_chunk(index)? {
             put_and_verify(archive, &genesis_chunk_name(index), &outputs)?;
             self.next_chunk = Some(index + 1);

@@ -1,16 +1,22 @@
 //! What a store does about an output that it cannot read, and what it asks its peers for.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, Hash, Output, State};
 use trellis_replica::{History, Missing, StorageError, is_read_at_start};
 
 use crate::gaps::Gap;
-use crate::outputs::{Lacking, Reach, recreate};
+use crate::outputs::{Lacking, Reach, read_outputs, recreate};
 use crate::{Name, Store};
 
 /// How many ledgers that are lost with their headers are asked for at a time.
 const MAX_LOST_RUN: usize = 1_024;
+/// A search for damaged outputs reads this many at a time.
+const SEARCH_RUN: usize = 16_384;
+/// It ends once it has found this many damaged, or this many ledgers to fetch for them. The next search finds the rest.
+const MAX_FOUND_OUTPUTS: usize = 65_536;
+const MAX_FOUND_LEDGERS: usize = 256;
 
 impl Store {
     /// Takes the output from the log instead, and puts its file right.
@@ -66,6 +72,41 @@ impl Store {
             }
         }
         Ok(lacking)
+    }
+
+    /// Damage seldom takes only one output, and each that a running node lacks makes it reopen its store. So a store that
+    /// opens without one looks for the others.
+    pub(crate) fn want_other_damaged_outputs(&mut self, state: &State) -> Result<(), StorageError> {
+        if self.wanted_outputs().is_empty() {
+            return Ok(());
+        }
+        let mut ledgers = BTreeSet::new();
+        for number in self.find_damaged_outputs(state)? {
+            // One output stands for all of its ledger. A ledger that the archive has takes no reopening.
+            if ledgers.len() < MAX_FOUND_LEDGERS
+                && self.recreated.as_ref().is_none_or(|it| it.get(number).is_none())
+                && let Some(Lacking { ledger }) = self.put_right(number, Reach::Folder)?
+                && self.shared.catalog.bundle_of(ledger).is_none()
+                && self.shared.pruned_volume(ledger).is_none()
+                && ledgers.insert(ledger)
+            {
+                self.shared.files.open_or_create(Name::WantedOutput(number))?;
+                self.wanted.insert(Name::WantedOutput(number));
+            }
+        }
+        Ok(())
+    }
+
+    fn find_damaged_outputs(&self, state: &State) -> Result<Vec<u64>, StorageError> {
+        let created = self.shared.genesis.output_count..state.tip().output_count;
+        let (mut unspent, mut damaged) = (state.spent().unspent_in(created).peekable(), Vec::new());
+        while unspent.peek().is_some() && damaged.len() < MAX_FOUND_OUTPUTS {
+            let run = Vec::from_iter(unspent.by_ref().take(SEARCH_RUN));
+            let read = read_outputs(&self.shared.files, self.shared.layout, &run)?;
+            let lost = run.into_iter().zip(read).filter(|(_, it)| it.is_none());
+            damaged.extend(lost.map(|(number, _)| number));
+        }
+        Ok(damaged)
     }
 
     fn wanted_outputs(&self) -> Vec<u64> {
