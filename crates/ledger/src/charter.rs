@@ -17,6 +17,8 @@ pub const NEWEST_PROTOCOL: u16 = 3;
 /// From this version on, ledgers refuse keys that anyone can sign for, an account's tag can name its first key, and the firms
 /// together can replace an account's lost key.
 pub const OWN_KEYS_PROTOCOL: u16 = 3;
+/// From this version on, a rollback margin of 0 is always one that the firms have chosen.
+const CHOSEN_MARGIN_PROTOCOL: u16 = 3;
 
 /// No charter can allow a larger ledger, so that messages and buffers have a bound that is known beforehand.
 const LARGEST_LEDGER_BYTES: u64 = 48 << 20;
@@ -115,6 +117,14 @@ impl Charter {
     pub fn double_voters(&self) -> u32 {
         self.safety_margin
             .saturating_add(self.rollback_margin.into())
+    }
+
+    /// This charter with the default rollback margin, if it may have none only because it is older than that margin.
+    pub fn with_presumed_margin(&self) -> Option<Charter> {
+        (self.rollback_margin == 0 && self.protocol < CHOSEN_MARGIN_PROTOCOL).then(|| Charter {
+            rollback_margin: DEFAULT_ROLLBACK_MARGIN,
+            ..self.clone()
+        })
     }
 
     /// How many slots may be open at once. It never changes in a network's life.

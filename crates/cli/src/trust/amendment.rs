@@ -1,10 +1,15 @@
 //! From the command line to an amendment of the charter or the assets.
 
-use anyhow::{Context, Result, ensure};
-use trellis_ledger::trust::TrustMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use trellis_ledger::trust::{EditSafety, Roster, TrustMap, Verdict};
 use trellis_ledger::{Amendment, AssetRules, Charter, KeySet, Rulebook};
 
 use crate::key_set;
+
+/// About the longest that a validator gives one check.
+const CHECK_TIME: Duration = Duration::from_secs(16);
 
 /// What the options that name an asset need besides.
 #[derive(clap::Args)]
@@ -53,13 +58,41 @@ impl AssetDetails {
 }
 
 /// The charter in force, with the fields that `settings` name changed. They read `NAME=NUMBER,NAME=NUMBER`.
-pub fn set_charter(in_force: &Charter, settings: &str) -> Result<Amendment> {
+pub fn set_charter(in_force: &Charter, map: &TrustMap, settings: &str) -> Result<Amendment> {
     let mut fields = serde_json::to_value(in_force)?;
     for (name, number) in parse_settings(settings)? {
         fields[name] = number.into();
     }
-    let charter = serde_json::from_value(fields).context("that is no charter")?;
+    // JSON leaves out a margin of 0, so it is there only if it is higher, or was named.
+    let has_margin = fields.get("rollback_margin").is_some();
+    let mut charter: Charter = serde_json::from_value(fields).context("that is no charter")?;
+    if let Some(presumed) = in_force.with_presumed_margin()
+        && charter.with_presumed_margin().is_none()
+        && !has_margin
+    {
+        charter.rollback_margin = presumed.rollback_margin;
+        check_room(&charter, map)?;
+    }
     Ok(Amendment::SetCharter(charter))
+}
+
+fn check_room(charter: &Charter, map: &TrustMap) -> Result<()> {
+    let keep_going = &within_check_time();
+    let safety = EditSafety { charter, keep_going };
+    let Verdict::Refuse(why) = safety.judge_safety(&Roster::new(map.clone())) else {
+        return Ok(());
+    };
+    bail!(
+        "this motion also settles the rollback margin, and the trust map has no room for one: {why}. So one machine that \
+         is put back from a snapshot counts as a liar, and can help to fork the ledger. Raise the thresholds or admit a \
+         firm first. Or accept that risk, by adding `,rollback_margin=0`"
+    )
+}
+
+/// Says whether a safety check that begins now may go on.
+pub fn within_check_time() -> impl Fn() -> bool {
+    let began = Instant::now();
+    move || began.elapsed() < CHECK_TIME
 }
 
 /// The junk rules in force, with the fields that `settings` name changed. An asset's code names its least amount.

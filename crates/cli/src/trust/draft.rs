@@ -266,7 +266,7 @@ impl Draft {
             What {
                 charter: Some(settings),
                 ..
-            } => set_charter(&rulebook.charter, settings),
+            } => set_charter(&rulebook.charter, map, settings),
             What {
                 junk: Some(settings),
                 ..
@@ -390,8 +390,14 @@ pub fn describe(edit: &Edit) -> String {
         None if change.needs_the_members() => "\nIt must be the firms' first decision.".into(),
         None => String::new(),
     };
+    let risk = match change {
+        Change::Amend(Amendment::SetCharter(charter)) if charter.rollback_margin == 0 => {
+            "\nWith rollback_margin=0, a machine that is put back from a snapshot counts as a liar, and can help to fork the ledger."
+        }
+        _ => "",
+    };
     format!(
-        "Edit {serial} of {}: {}.\nIt is for the network {network}, and can be sent {until}.{follows}",
+        "Edit {serial} of {}: {}.\nIt is for the network {network}, and can be sent {until}.{follows}{risk}",
         firm.escape_debug(),
         change.to_string().escape_debug()
     )

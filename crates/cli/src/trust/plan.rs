@@ -2,18 +2,15 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde_json::json;
 use trellis_ledger::trust::{Change, Edit, EditSafety, Refusal, Roster, Verdict};
 
+use super::amendment::within_check_time;
 use super::draft::{Draft, Situation, describe};
 use crate::files;
 use crate::remote::Remote;
-
-/// About the longest that a validator gives one check.
-const CHECK_TIME: Duration = Duration::from_secs(16);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -68,10 +65,9 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
 
 impl Situation {
     fn with_edit_safety<T>(&self, ask: impl FnOnce(EditSafety<'_>) -> T) -> T {
-        let began = Instant::now();
         ask(EditSafety {
             charter: &self.network.charter,
-            keep_going: &|| began.elapsed() < CHECK_TIME,
+            keep_going: &within_check_time(),
         })
     }
 

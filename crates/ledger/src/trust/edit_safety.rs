@@ -106,6 +106,11 @@ impl EditSafety<'_> {
             .unwrap_or_else(|| self.judge_liveness(roster))
     }
 
+    /// Whether the map keeps the safety margin and the rollback margin.
+    pub fn judge_safety(&self, roster: &Roster) -> Verdict {
+        self.check_safety(roster).err().unwrap_or(Verdict::Endorse)
+    }
+
     /// Whether every firm has the full liveness margin when all validators are present. An expulsion may end that.
     pub fn judge_liveness(&self, roster: &Roster) -> Verdict {
         let margin = self.charter.liveness_margin as usize;
@@ -125,7 +130,9 @@ impl EditSafety<'_> {
             }
         };
         let checks = || {
+            check_new_name(before, edit)?;
             self.check_safety(&after)?;
+            self.check_presumed_margin(before, &after)?;
             self.check_no_firm_takes_over(before, &after)?;
             self.check_nobody_is_worse_off(before, &after, edit, present)
         };
@@ -233,6 +240,28 @@ impl EditSafety<'_> {
             return Err(Refusal::Capture { firms }.into());
         }
         self.check_no_firm_splits_from_its_past(roster)
+    }
+
+    /// Firms that never chose a rollback margin keep the default one, for as long as their map has room for it.
+    fn check_presumed_margin(&self, before: &Roster, after: &Roster) -> Passed {
+        let Some(charter) = &self.charter.with_presumed_margin() else {
+            return Ok(());
+        };
+        let presumed = EditSafety { charter, ..*self };
+        let Err(verdict) = presumed.check_safety(after) else {
+            return Ok(());
+        };
+        match (presumed.judge_safety(before), verdict) {
+            (Verdict::Refuse(_), _) => Ok(()),
+            (Verdict::Endorse, Verdict::Refuse(why)) => {
+                let reason = format!(
+                    "it takes away the map's room for a machine that is put back from a snapshot: {why}. To give that \
+                     room up, the firms first pass `--charter protocol=3,rollback_margin=0`"
+                );
+                Err(Refusal::Unusable { reason }.into())
+            }
+            _ => Err(Verdict::Unknown),
+        }
     }
 
     /// The search for a split writes the double voters off. But a firm that was put back is honest, and its clients rely on
@@ -384,4 +413,18 @@ impl EditSafety<'_> {
         }
         Ok(())
     }
+}
+
+/// Firms and nodes share one set of names. A firm that could give a node any name could block each admission, by taking
+/// one of the newcomer's while the motion is being signed.
+fn check_new_name(before: &Roster, Edit { firm, change, .. }: &Edit) -> Passed {
+    let Change::PutNode(Node { name, .. }) = change else {
+        return Ok(());
+    };
+    let mut nodes = before.map().firms.iter().flat_map(|it| &it.nodes);
+    if name.starts_with(&format!("{firm}-")) || nodes.any(|it| it.name == *name) {
+        return Ok(());
+    }
+    let reason = format!("the name of a new node of {firm} must begin with `{firm}-`");
+    Err(Refusal::Unusable { reason }.into())
 }
