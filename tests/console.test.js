@@ -287,6 +287,13 @@ test("a freezable asset, a freeze and a frozen owner are each shown as that", as
   }
 });
 
+test("it names the last ledger that it has shown, so that its node answers from no earlier one", async (t) => {
+  const page = await open(t, "");
+  await titled(page, "devnet");
+  const request = await page.waitForRequest(/\/v1\//);
+  assert.ok(request.headers()["trellis-min-ledger"] > 0);
+});
+
 test("it follows its node through a stop, and asks for a token where one is needed", async (t) => {
   const { name, api } = devnet.nodes.at(-1);
   const page = await open(t, "", { url: api });

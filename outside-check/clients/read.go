@@ -91,7 +91,7 @@ func (c *Clients) readAbout(node *testnet.Node, old settled) record.Reply {
 			return pick([]func(*testnet.Node, string) record.Reply{c.pageOutputs, c.pageHistory})(node, address)
 		}
 		paths = append(paths, address+"/balances", address+"/balances", address+"/outputs?limit=10", address+"/history?limit=5",
-			address+"/statement?from_ms=0&to_ms=9999999999999")
+			address+"/statement?from_ms=0")
 	}
 	return c.Get(node, pick(paths))
 }

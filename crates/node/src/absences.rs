@@ -42,7 +42,10 @@ impl Absences {
         let gap_ms = (now.steady_ms - last.steady_ms).max(now.wall_ms.abs_diff(last.wall_ms));
         if gap_ms >= ABSENCE_MS {
             *count += 1;
-            tracing::warn!(gap_ms, "the clock has jumped; clients wait until a quorum has shown how far the ledger is");
+            tracing::warn!(
+                gap_ms,
+                "the clock has jumped; clients wait until a quorum has shown how far the ledger is"
+            );
         }
         *last = now;
         *count

@@ -27,6 +27,8 @@ pub struct ApiConfig {
     /// On loopback, the host names that the API answers to besides `localhost`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub allow_hosts: Vec<String>,
+    /// Whether requests need a token even if no client is listed. By default they do if `allow_hosts` names a proxy.
+    pub require_tokens: Option<bool>,
     /// If there are any, every request needs the token of one.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub clients: Vec<ApiClient>,
@@ -51,18 +53,20 @@ pub(crate) enum Tokens {
 }
 
 impl Tokens {
-    /// The tokens that apply once the configuration lists `clients`. An API that has required tokens goes on requiring
+    /// The tokens that apply under the configuration `api`. An API that has required tokens goes on requiring
     /// them, so that revoking the last one does not open it to everyone.
-    pub fn updated(&self, clients: &[ApiClient]) -> Result<Tokens, ApiConfigError> {
-        let mut seen = HashSet::new();
+    pub fn updated(&self, api: &ApiConfig) -> Result<Tokens, ApiConfigError> {
+        let (clients, mut seen) = (&api.clients, HashSet::new());
         if let Some(client) = clients
             .iter()
             .find(|client| !seen.insert(client.token_sha256))
         {
             return Err(ApiConfigError::SharedToken(client.name.clone()));
         }
+        // A proxy takes the API beyond loopback, and a new machine has only the configuration to go by.
+        let is_closed = api.require_tokens.unwrap_or(!api.allow_hosts.is_empty());
         Ok(match self {
-            Tokens::NotRequired if clients.is_empty() => Tokens::NotRequired,
+            Tokens::NotRequired if clients.is_empty() && !is_closed => Tokens::NotRequired,
             _ => Tokens::Required(clients.to_vec()),
         })
     }
@@ -94,6 +98,7 @@ impl Default for ApiConfig {
             open_test_network: false,
             allow_origins: Vec::new(),
             allow_hosts: Vec::new(),
+            require_tokens: None,
             clients: Vec::new(),
         }
     }

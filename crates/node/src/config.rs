@@ -226,6 +226,12 @@ const NOTES: &[Note] = &[
     },
     Note {
         table: "api",
+        key: "require_tokens",
+        comment: "Refuse everyone while no client is listed. That is the default with allow_hosts. Set it behind any proxy.",
+        example: "true",
+    },
+    Note {
+        table: "api",
         key: "indexes",
         comment: "Keep indexes, to answer for addresses and old payments. By default only watchers do.",
         example: "true",

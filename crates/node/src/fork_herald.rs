@@ -25,7 +25,10 @@ pub(crate) fn tell_peers(fork: &Fork, history: &dyn History, links: Links) {
     let (end, mut told, mut entries) = (Instant::now() + TELLING, BTreeSet::new(), Vec::new());
     while Instant::now() < end && links.receive(end, &mut entries) {
         for entry in entries.drain(..) {
-            if let Item::Input(Input::Message { from, message: Message::Closed { header, .. } }) = entry.item
+            if let Item::Input(Input::Message {
+                from,
+                message: Message::Closed { header, .. },
+            }) = entry.item
                 && told.insert(from)
             {
                 let theirs = vec![(fork.theirs.clone(), fork.seals.clone())];
@@ -42,13 +45,24 @@ pub(crate) fn tell_peers(fork: &Fork, history: &dyn History, links: Links) {
 /// Newest first. The newest may lack some seals.
 fn our_ledgers_near(history: &dyn History, their_tip: u64) -> Vec<(Header, Vec<Seal>)> {
     let sequences = (1..=their_tip.min(history.tip())).rev();
-    let sealed = |it| Some((history.header_at_hand(it).ok()??, history.seals_at_hand(it).ok()?));
-    sequences.take(MAX_WINDOW as usize + 1).filter_map(sealed).collect()
+    let sealed = |it| {
+        Some((
+            history.header_at_hand(it).ok()??,
+            history.seals_at_hand(it).ok()?,
+        ))
+    };
+    sequences
+        .take(MAX_WINDOW as usize + 1)
+        .filter_map(sealed)
+        .collect()
 }
 
 /// A peer takes seals from far before its tip only once it has been told of a rival ledger there.
 fn show(chain: Vec<(Header, Vec<Seal>)>) -> impl Iterator<Item = Message> {
-    let tip = chain.first().map(|(header, _)| Message::Closed { header: header.clone(), seal: None });
+    let tip = chain.first().map(|(header, _)| Message::Closed {
+        header: header.clone(),
+        seal: None,
+    });
     let seals = (chain.into_iter()).map(|(header, seals)| Message::Seals { header, seals });
     tip.into_iter().chain(seals)
 }

@@ -30,7 +30,7 @@ impl Reloadable {
     fn reload(&self) -> Result<(), Box<dyn Error>> {
         let file = self.file.as_ref();
         let api = NodeConfig::load(file.ok_or("this node has no configuration file")?)?.api;
-        let tokens = self.tokens.borrow().updated(&api.clients)?;
+        let tokens = self.tokens.borrow().updated(&api)?;
         // Neither a disk that fails nor a bad certificate may keep a token from being revoked.
         if let Err(error) = self.marks.remember(&tokens) {
             tracing::error!("cannot record that the API requires tokens: {error}");

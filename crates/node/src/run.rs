@@ -24,7 +24,7 @@ use crate::full_disk::{keep_reserve, make_room};
 use crate::handle::{Handle, View};
 use crate::history_server::HistoryServer;
 use crate::inbox::Inbox;
-use crate::links::Links;
+use crate::links::{Links, OldAddress};
 use crate::metrics::Metrics;
 use crate::preparer::Preparer;
 use crate::recaller::Recaller;
@@ -36,8 +36,8 @@ use crate::turns::Turns;
 use crate::watchdog::Watchdog;
 use crate::writer_threads::WriterThreads;
 use crate::{
-    DataFolder, FolderError, FolderProblem, Hooks, NodeConfig, NodeError, api, fork_herald, join, key_file,
-    logging,
+    DataFolder, FolderError, FolderProblem, Hooks, NodeConfig, NodeError, api, fork_herald, join,
+    key_file, logging,
 };
 
 /// Damage that reopening does not cure must not become a busy loop.
@@ -53,7 +53,7 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     let key = key_file::read(&config.key_file)?;
     let folder = DataFolder::open(&config.data, config.network)?;
     let marks = TokenMarks::of(&config, &folder, key.public());
-    let tokens = marks.remembered()?.updated(&config.api.clients)?;
+    let tokens = marks.remembered()?.updated(&config.api)?;
     marks.remember(&tokens)?;
     config.api.check(&tokens)?;
     let tls = (config.api.tls_files()).map(|(chain, key)| TlsCertificate::read(chain, key));
@@ -111,7 +111,7 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
             }
             Err(NodeError::Halt(halt @ Halt::Forked { sequence, .. })) => {
                 drop(runtime);
-                if let Err(error) = self.with_archiver(|mut it, _| it.note_fork(sequence)) {
+                if let Err(error) = node.with_archiver(|mut it, _| it.note_fork(sequence)) {
                     tracing::warn!("cannot note the fork in the archive: {error}");
                 }
                 return Err(halt.into());
@@ -185,7 +185,14 @@ impl Node {
         if let Err(error) = self.tell_of_fork(&recovered, &*history) {
             tracing::warn!("cannot tell peers of the fork: {error}");
         }
-        let turns = impatiently(|| self.assemble(store, recovered, writer))?;
+        let old_address = OldAddress::find(&self.config, &self.key, &recovered).await;
+        let turns = impatiently(|| self.assemble(store, recovered, writer, old_address.as_ref()))?;
+        let mut views = turns.view.subscribe();
+        let lacks_its_address = async {
+            let old = old_address?;
+            let present = views.wait_for(|it| it.serving).await.ok()?.roster.clone();
+            old.check_has_moved(present).err()
+        };
         let _disk_keeper = DiskKeeper::start(
             &self.config,
             self.folder.index(),
@@ -203,12 +210,13 @@ impl Node {
         })
         .inspect_err(|_| inbox.close())?;
         let ended = tokio::select! {
-            ended = &mut ended => ended.unwrap_or(Ok(())),
+            ended = &mut ended => ended.unwrap_or(Ok(())).map_err(NodeError::from),
+            Some(error) = lacks_its_address => Err(error.into()),
             () = stopped => Ok(()),
         };
         inbox.close();
         archive.inspect(|archive| archive.interrupt_after(Duration::ZERO));
-        Ok(ended?)
+        ended
     }
 
     /// After the replica has stopped, so that the archive gets its very last ledger.
@@ -259,9 +267,21 @@ impl Node {
     }
 
     /// For a node that has no replica.
-    fn bare_links(&self, roster: Option<Arc<Roster>>, inbox: &Arc<Inbox>) -> Result<Links, NodeError> {
+    fn bare_links(
+        &self,
+        roster: Option<Arc<Roster>>,
+        inbox: &Arc<Inbox>,
+    ) -> Result<Links, NodeError> {
         let metrics = Arc::new(Metrics::new());
-        Links::start(&self.config, &self.key, roster, &self.hooks, inbox, &metrics)
+        Links::start(
+            &self.config,
+            &self.key,
+            roster,
+            None,
+            &self.hooks,
+            inbox,
+            &metrics,
+        )
     }
 
     /// `None` if the node is stopped first.
@@ -291,6 +311,7 @@ impl Node {
         store: Store,
         recovered: Recovered,
         writer: Arc<Writer>,
+        old_address: Option<&OldAddress>,
     ) -> Result<Turns, NodeError> {
         let Node {
             config,
@@ -323,6 +344,7 @@ impl Node {
             config,
             key,
             Some(replica.state().roster().clone()),
+            old_address,
             hooks,
             &inbox,
             &metrics,

@@ -44,7 +44,7 @@ impl TokenMarks {
         let copies = Vec::from_iter(self.copies.iter().filter(|it| make(it).is_ok()));
         if clients.is_empty() {
             tracing::warn!(
-                "the API requires a token, and `[[api.clients]]` lists none; add one, or to open the API, delete {} and its copies {copies:?}, and restart",
+                "the API requires a token, and `[[api.clients]]` lists none; add one, or to open the API, set `require_tokens = false`, delete {} and its copies {copies:?}, and restart",
                 self.in_data.display()
             );
         }

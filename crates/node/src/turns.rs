@@ -111,7 +111,10 @@ impl Turns {
             // A timer that fell due during the turn says nothing about load.
             self.replica
                 .note_tick(awake.saturating_duration_since(next_turn.max(ended.min(tick))));
-            let until = [checks_due, self.seals_due].into_iter().flatten().fold(deadline, Ord::min);
+            let until = [checks_due, self.seals_due]
+                .into_iter()
+                .flatten()
+                .fold(deadline, Ord::min);
             let Some(read_ms) = self.receive(began, until, &mut entries) else {
                 return self.sync_last_seals();
             };

@@ -31,7 +31,9 @@ pub fn inspect(archive: &dyn Archive) -> Result<Option<ArchiveFlaw>, StorageErro
     }
     type IsSound = fn(&str, &[u8]) -> bool;
     let checks: [(_, IsSound); 4] = [
-        (HEADERS, |name, bytes| Volume::of(bytes).is_some_and(|it| it.name() == name)),
+        (HEADERS, |name, bytes| {
+            Volume::of(bytes).is_some_and(|it| it.name() == name)
+        }),
         (SNAPSHOTS, |name, bytes| ends_in(name, part_hash(bytes))),
         (UNFINISHED, |name, bytes| ends_in(name, OBJECT.hash(bytes))),
         (RESTORE_POINTS, |name, bytes| {
@@ -70,10 +72,14 @@ fn owner_of(restore_point: &str) -> Option<PublicKey> {
     restore_point.split('/').nth(1)?.parse().ok()
 }
 
-fn first_missing(archive: &dyn Archive, point: &RestorePoint) -> Result<Option<String>, StorageError> {
+fn first_missing(
+    archive: &dyn Archive,
+    point: &RestorePoint,
+) -> Result<Option<String>, StorageError> {
     let (sequence, hash) = (point.snapshot.header.sequence, point.snapshot.manifest);
     let manifest = get_part(archive, sequence, hash)?;
-    let Some(Manifest { pieces, chunks }) = manifest.and_then(|it| borsh::from_slice(&it).ok()) else {
+    let Some(Manifest { pieces, chunks }) = manifest.and_then(|it| borsh::from_slice(&it).ok())
+    else {
         return Ok(Some(part_name(sequence, hash)));
     };
     let parts = pieces.into_iter().chain(chunks.iter().map(|it| it.hash));

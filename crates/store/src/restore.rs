@@ -202,7 +202,7 @@ fn fetch_snapshot(
         .filter(|it| it.network() == history.genesis().hash())
         .ok_or_else(lost)?;
     let enacted = state.map_changes().iter().map(|(_, edit)| edit);
-    let pending = state.governance().pending().into_iter().map(|it| &it.edit);
+    let pending = state.governance().pending().into_iter().map(|it| &*it.edit);
     if !(enacted.chain(pending)).all(|edit| store.shared.options.restarts.allow(edit)) {
         return Ok(false);
     }

@@ -90,7 +90,9 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     };
     let flaw = match outcome {
         Ok(()) => match &source.archive {
-            Some(archive) => inspect(&**archive)?.map(|it| format!("the ledgers are in order, but {it}")),
+            Some(archive) => {
+                inspect(&**archive)?.map(|it| format!("the ledgers are in order, but {it}"))
+            }
             None => None,
         },
         Err(Stop::Flaw(flaw)) => Some(flaw.to_string()),

@@ -78,7 +78,10 @@ pub fn set_charter(in_force: &Charter, map: &TrustMap, settings: &str) -> Result
 
 fn check_room(charter: &Charter, map: &TrustMap) -> Result<()> {
     let keep_going = &within_check_time();
-    let safety = EditSafety { charter, keep_going };
+    let safety = EditSafety {
+        charter,
+        keep_going,
+    };
     let Verdict::Refuse(why) = safety.judge_safety(&Roster::new(map.clone())) else {
         return Ok(());
     };

@@ -227,6 +227,7 @@ async fn tokens_are_revoked_and_added_without_a_restart() {
 async fn a_page_that_rebinds_its_name_to_loopback_is_refused() {
     let mut network = Network::found();
     network.configs[VALIDATOR].api.allow_hosts = vec!["proxy.example".into()];
+    network.configs[VALIDATOR].api.require_tokens = Some(false);
     network.start(VALIDATOR);
     eventually(async || network.client(VALIDATOR).node_status().await.ok()).await;
     let is_served = |target: &str, host: &str| {

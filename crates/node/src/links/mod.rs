@@ -14,6 +14,7 @@ mod handshake;
 mod heartbeat;
 mod listener;
 mod manager;
+mod old_address;
 mod outbox;
 mod socket;
 mod table;
@@ -31,6 +32,7 @@ use tokio::sync::watch;
 use trellis_ledger::SecretKey;
 use trellis_ledger::trust::Roster;
 
+pub(crate) use old_address::OldAddress;
 pub(crate) use table::LinkTable;
 
 use crate::inbox::{Entry, Inbox};
@@ -59,11 +61,13 @@ impl Links {
         config: &NodeConfig,
         key: &SecretKey,
         roster: Option<Arc<Roster>>,
+        old_address: Option<&OldAddress>,
         hooks: &Hooks,
         inbox: &Arc<Inbox>,
         metrics: &Arc<Metrics>,
     ) -> Result<Links, NodeError> {
-        let bound = bind(config, address_of(&key.public(), &roster))?;
+        let mapped = address_of(&key.public(), &roster).filter(|_| old_address.is_none());
+        let bound = bind(config, mapped)?;
         let votes = LentRuntime::new()?;
         let (for_lanes, for_history) = (inbox.clone(), inbox.clone());
         let lanes = TaskThread::spawn("lanes", Priority::Votes, move || {

@@ -10,8 +10,8 @@ use trellis_ledger::{Commit, Genesis, Header, Ledger, MapChanges, Output, Seal, 
 use trellis_replica::{History, StorageError};
 
 use super::{
-    Abandoned, Archive, BundleCache, BundleId, Entry, FOLDER_LEDGERS, ForkNotes, GENESIS, LOST, LateId,
-    Unfinished, Volume, add_late_seals, get, get_genesis_chunk, most_commits, unreachable,
+    Abandoned, Archive, BundleCache, BundleId, Entry, FOLDER_LEDGERS, ForkNotes, GENESIS, LOST,
+    LateId, Unfinished, Volume, add_late_seals, get, get_genesis_chunk, most_commits, unreachable,
 };
 
 /// The archive as it was when this was opened. A ledger that is read twice is the same both times, or the read fails.

@@ -24,8 +24,8 @@ use self::snapshots::SnapshotCopier;
 use self::volumes::Volumes;
 use crate::Name;
 use crate::archive::{
-    Archive, Bundle, BundleId, Entry, ForkNotes, GENESIS, Late, LateId, README, README_TEXT, Unfinished,
-    Volume, genesis_chunk_name, get, get_genesis_chunk, put_and_verify, unreachable,
+    Archive, Bundle, BundleId, Entry, ForkNotes, GENESIS, Late, LateId, README, README_TEXT,
+    Unfinished, Volume, genesis_chunk_name, get, get_genesis_chunk, put_and_verify, unreachable,
 };
 use crate::compaction::needed_bytes;
 use crate::identity::Identity;

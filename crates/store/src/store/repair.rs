@@ -84,13 +84,18 @@ impl Store {
         for number in self.find_damaged_outputs(state)? {
             // One output stands for all of its ledger. A ledger that the archive has takes no reopening.
             if ledgers.len() < MAX_FOUND_LEDGERS
-                && self.recreated.as_ref().is_none_or(|it| it.get(number).is_none())
+                && self
+                    .recreated
+                    .as_ref()
+                    .is_none_or(|it| it.get(number).is_none())
                 && let Some(Lacking { ledger }) = self.put_right(number, Reach::Folder)?
                 && self.shared.catalog.bundle_of(ledger).is_none()
                 && self.shared.pruned_volume(ledger).is_none()
                 && ledgers.insert(ledger)
             {
-                self.shared.files.open_or_create(Name::WantedOutput(number))?;
+                self.shared
+                    .files
+                    .open_or_create(Name::WantedOutput(number))?;
                 self.wanted.insert(Name::WantedOutput(number));
             }
         }

@@ -209,6 +209,27 @@ fn an_output_lost_with_its_ledger_is_asked_for_first_thing_at_the_next_start() {
 }
 
 #[test]
+fn outputs_that_are_lost_with_many_ledgers_take_one_reopening() {
+    let (chain, saved) = (Chain::new(60), [23, 46, 69]);
+    let mut image = finished(&chain).image();
+    image.retain(|name, _| !name.starts_with("packed"));
+    for number in saved {
+        let has_made_it = |it: &u64| chain.step(*it).ledger.header.output_count > number;
+        damage_ledger(&chain, &mut image, (1..).find(has_made_it).unwrap());
+    }
+    let tape = Tape::of(image);
+    assert!(Node::open(&chain, &tape).store.output(saved[0]).is_err());
+    let mut node = Node::open(&chain, &tape);
+    node.mend();
+    for number in saved {
+        assert_eq!(
+            node.store.output(number),
+            Ok(chain.outputs[number as usize])
+        );
+    }
+}
+
+#[test]
 fn a_lost_segment_is_found_though_nobody_reads_it() {
     let chain = Chain::new(400);
     let tape = founded(&chain);

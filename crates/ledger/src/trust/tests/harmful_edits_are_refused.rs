@@ -384,3 +384,12 @@ fn no_pace_is_endorsed_at_which_edits_or_payments_would_expire_between_ledgers()
     assert!(!is_endorsed(10_000, 3_000, 4_001));
     assert!(is_endorsed(150_000, 100_000, 90_000));
 }
+
+#[test]
+fn a_firm_cannot_block_an_admission_by_taking_one_of_the_newcomers_names() {
+    for (name, passes) in [("newcomer", false), ("newcomer-1", false), ("m10-w9", true)] {
+        let node = Node::new("m10", name, Role::Watcher, "localhost:1", &key("spare"));
+        let verdict = Small::new().judge("m10", Change::PutNode(node), &[]);
+        assert_eq!(verdict == Verdict::Endorse, passes, "{name}: {verdict:?}");
+    }
+}

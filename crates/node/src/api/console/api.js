@@ -19,12 +19,17 @@ export function withQuery(path, query = {}) {
   return given.size ? `${path}?${given}` : path;
 }
 
+/** The node answers from no ledger before the last that this page has shown. */
+let latestLedger = 0;
+
 export async function request(path, query) {
   const token = sessionStorage.getItem("token");
-  const options = { headers: token ? { authorization: `Bearer ${token}` } : {}, signal: AbortSignal.timeout(PATIENCE_MS) };
+  const headers = { "trellis-min-ledger": latestLedger, ...(token && { authorization: `Bearer ${token}` }) };
+  const options = { headers, signal: AbortSignal.timeout(PATIENCE_MS) };
   const reply = await fetch(withQuery(path, query), options).catch(() => {
     throw new Refused({ code: "unreachable", message: "the node does not answer; this page keeps trying" });
   });
+  latestLedger = Math.max(latestLedger, Number(reply.headers.get("trellis-tip")));
   if (!reply.ok) throw new Refused(await reply.json());
   return reply;
 }

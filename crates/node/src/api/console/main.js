@@ -38,8 +38,8 @@ async function refresh() {
   try {
     status = await get("/v1/node");
     if (!page) throw new Refused({ code: "not_found", message: "the console has no such page" });
-    // A node that is not serving shows nothing about the ledger.
-    if (settled !== hash) content = await (status.serving ? page : node).show({ status, id, query });
+    // A node that is not serving, or is behind this page, shows nothing about the ledger.
+    if (settled !== hash) content = await (status.tip ? page : node).show({ status, id, query });
   } catch (error) {
     if (!(error instanceof Refused)) throw error;
     [content, failure] = [trouble(error), error];
@@ -50,7 +50,7 @@ async function refresh() {
   const absent = failure?.code === "unauthorized" ? ["plain", "locked"] : ["bad", "unreachable"];
   patch(state, h("p", {}, status?.name, " ", badge(...(status ? condition(status) : absent))));
   if (!content) return;
-  settled = !failure && status.serving && !page.live ? hash : undefined;
+  settled = !failure && status.tip && !page.live ? hash : undefined;
   patch(main, h("main", {}, h("div", { class: "stack", "data-key": `${name}/${id}` }, content)));
   document.title = `${main.querySelector("h1").textContent} · Trellis`;
   for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#/${name}` ? "page" : null;

@@ -6,7 +6,7 @@ use axum::http::header::{CONTENT_DISPOSITION, HeaderValue};
 use axum::response::Response;
 use serde::Deserialize;
 use trellis_client::api::{Address, ErrorCode};
-use trellis_ledger::{AssetId, AssetRules, PaymentView, PublicKey};
+use trellis_ledger::{AssetId, AssetRules, Header, PaymentView, PublicKey};
 use trellis_store::index::{Cursor, Entry, Statement};
 use utoipa::IntoParams;
 
@@ -33,7 +33,8 @@ pub(super) struct Period {
 /// An address's statement, as CSV
 ///
 /// For each asset: the opening balance, a line for each payment with the balance after it and the other
-/// party, and the closing balance.
+/// party, and the closing balance. If the node has no ledger from `to_ms` or later, the period may have more payments.
+/// The last line is then `interim` in place of `closing`, and names the node's last ledger and its time.
 /// Amounts are in whole units, with the asset's decimals.
 #[utoipa::path(get, path = "/v1/addresses/{address}/statement", tag = "addresses",
     params(("address" = Address, Path), Period),
@@ -61,8 +62,10 @@ pub(super) async fn statement(
         } else {
             &statement.entries
         };
+        let is_open = period.to_ms.is_some_and(|end| view.tip.close_time_ms < end);
         Ok(csv(
             &statement,
+            is_open.then_some(&view.tip),
             &counterparties(api, &view, owner.0, named)?,
             &view.rulebook.assets,
         ))
@@ -141,8 +144,10 @@ fn others_in(payment: PaymentView, owner: PublicKey) -> String {
     words.join(" ")
 }
 
+/// `open_at` is our last ledger, if that is from before the period's end.
 fn csv(
     statement: &Statement,
+    open_at: Option<&Header>,
     counterparties: &BTreeMap<Cursor, String>,
     assets: &[AssetRules],
 ) -> String {
@@ -151,6 +156,9 @@ fn csv(
         .iter()
         .flat_map(|entry| entry.movements.keys());
     let involved: BTreeSet<&AssetId> = statement.opening.keys().chain(moved).collect();
+    let last_kind = open_at.map_or("closing,,".into(), |tip| {
+        format!("interim,{},{}", utc(tip.close_time_ms), tip.sequence)
+    });
     let mut text =
         String::from("asset,kind,time,ledger,payment,reference,amount,balance,counterparty\r\n");
     for (id, AssetRules { code, decimals, .. }) in
@@ -181,7 +189,7 @@ fn csv(
             );
         }
         text += &format!(
-            "{code},closing,,,,,,{},\r\n",
+            "{code},{last_kind},,,,{},\r\n",
             decimal(statement.closing.get(&id).copied().unwrap_or(0).into())
         );
     }

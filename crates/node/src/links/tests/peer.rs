@@ -87,8 +87,16 @@ impl Peer {
 
     pub fn configured(number: u8, roster: Option<Arc<Roster>>, config: &NodeConfig) -> Peer {
         let (key, inbox, metrics) = (key(number), Arc::default(), Arc::new(Metrics::new()));
-        let links =
-            Links::start(config, &key, roster, &Hooks::default(), &inbox, &metrics).unwrap();
+        let links = Links::start(
+            config,
+            &key,
+            roster,
+            None,
+            &Hooks::default(),
+            &inbox,
+            &metrics,
+        )
+        .unwrap();
         // A replica moves its votes in each turn, but a test attends to one peer at a time.
         let (links, (alive, dropped)) = (Arc::new(links), mpsc::channel());
         let ticked = links.clone();

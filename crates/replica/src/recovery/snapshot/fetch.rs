@@ -113,7 +113,12 @@ impl Fetch {
     }
 
     /// Keeps a part that has the right hash, and adds those that it leads to. Returns the state if that completes it.
-    fn keep(&mut self, cx: &mut Context, part: Part, bytes: Vec<u8>) -> Result<Option<State>, Halt> {
+    fn keep(
+        &mut self,
+        cx: &mut Context,
+        part: Part,
+        bytes: Vec<u8>,
+    ) -> Result<Option<State>, Halt> {
         let unsound = Halt::UnsoundSnapshot(self.sequence());
         match part {
             Part::Manifest => {

@@ -1,0 +1,51 @@
+// A snapshot skips ledgers, but no change of the trust map: each is proved, and a restart needs the operator's consent.
+
+import assert from "node:assert/strict";
+import { existsSync, readdirSync } from "node:fs";
+import { test } from "node:test";
+
+import { Firms, allNeed, eventually, withArchive } from "./firms.js";
+
+const settings = (...given) =>
+  withArchive(...given)
+    .replace(/^every_s = .*/m, "every_s = 1")
+    .replace(/^(# )?every_ledgers = .*/m, "every_ledgers = 20");
+
+test("in a network that makes a snapshot every 20 ledgers", async (t) => {
+  const it = await Firms.found(t, 45, allNeed(4, ["a", "b", "c", "d", "e"]), { ledgerMs: 60, settings });
+
+  await t.test("a node that starts from one can prove changes that led back to its own map", async () => {
+    const map = async () => (await it.info("a-1")).tip.trust_map;
+    const first = await map();
+    for (const need of [5, 4]) await it.propose("b", `--rely-on "${need} of (a, b, c, d, e)"`);
+    assert.equal(await map(), first);
+    const { ledger } = await it.pay();
+    await it.kill("e-1");
+    it.remove("e-1", "data");
+    it.configure("e-1", (text) => text.replace(/^location = .*/m, ""));
+    await eventually("later snapshots are made", async () => (await it.info("a-1")).applied > ledger + 80);
+    it.start("e-1");
+    await it.untilVoting("e-1");
+    assert.match(it.log("e-1"), /installing a snapshot/);
+    await it.kill("a-1", "b-1", "c-1", "d-1");
+    const reply = await it.get("e-1", "/v1/trust/changes");
+    it.start("a-1", "b-1", "c-1", "d-1");
+    assert.equal(reply.changes?.length, 2, JSON.stringify(reply));
+  });
+
+  await t.test("a restore stops at a restart that it was not given, though the archive has a later snapshot", async () => {
+    await it.untilVoting("a-1", "b-1", "c-1");
+    await it.kill("d-1", "e-1");
+    const restart = await it.restart("restart.json", ["a", "b", "c"], ["d", "e"]);
+    const [{ applied }, points] = [await it.info("c-1"), it.path("archive-c-1/restore-points")];
+    const isLater = (name) => Number(name.split("/")[1]) > applied;
+    await eventually("a later snapshot is archived", () => existsSync(points) && readdirSync(points, { recursive: true }).some(isLater));
+    await it.stop("c-1");
+    ["data", "restarts"].forEach((part) => it.remove("c-1", part));
+    const { code, all } = await it.run("archive restore c/c-1/node.toml");
+    assert.notEqual(code, 0, all);
+    assert.match(all, /goes on with the restart \w+, which is not installed/);
+    await it.ok(`recover install ${restart} c/c-1`);
+    assert.ok((await it.ok("archive restore c/c-1/node.toml")).match(/ledgers up to (\d+)/)[1] > applied);
+  });
+});
