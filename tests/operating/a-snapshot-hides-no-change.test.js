@@ -17,7 +17,7 @@ test("in a network that makes a snapshot every 20 ledgers", async (t) => {
   await t.test("a node that starts from one can prove changes that led back to its own map", async () => {
     const map = async () => (await it.info("a-1")).tip.trust_map;
     const first = await map();
-    for (const need of [5, 4]) await it.propose("b", `--rely-on "${need} of (a, b, c, d, e)"`);
+    for (const firms of ["e, d, c, b, a", "a, b, c, d, e"]) await it.propose("b", `--rely-on "4 of (${firms})"`);
     assert.equal(await map(), first);
     const { ledger } = await it.pay();
     await it.kill("e-1");

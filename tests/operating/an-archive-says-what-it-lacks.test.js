@@ -9,7 +9,7 @@ import { test } from "node:test";
 import { Firms, allNeed, eventually, withArchive } from "./firms.js";
 
 test("in a network that rests between payments", async (t) => {
-  const it = await Firms.found(t, 46, allNeed(3, ["a", "b", "c", "d"]), { ledgerMs: 60_000, settings: withArchive });
+  const it = await Firms.found(t, 46, allNeed(3, ["a", "b", "c", "d"]), { settings: withArchive });
   const all = Object.keys(it.nodes);
   const receipt = (id, ledger) => it.run(`archive receipt archive-a-1 ${id} --network ${it.network} --firm a --ledger ${ledger}`);
   const { id, ledger } = await it.pay();
@@ -27,25 +27,23 @@ test("in a network that rests between payments", async (t) => {
   });
 
   await t.test("a node without its disk needs no port that it has moved from, but does need its present one", async (t) => {
-    const occupy = async (address) => {
-      const server = createServer((socket) => socket.unref().on("error", () => {})).listen(address.split(":")[1], "127.0.0.1");
-      t.after(() => void server.close());
-      await once(server, "listening");
-    };
-    const loseDiskAnd = async (address) => {
-      await it.kill("d-1");
+    const node = it.nodes["d-1"];
+    const startWithoutDisk = () => {
       it.remove("d-1", "data");
-      await occupy(address);
       it.start("d-1");
     };
-    const moved = `127.0.0.1:${it.nextPort++}`;
     await it.untilVoting("a-1");
-    await it.propose("d", `--move-node d-1=${moved}`);
-    await loseDiskAnd(it.nodes["d-1"].address);
-    await eventually("it serves or exits", async () => it.nodes["d-1"].process.exitCode || (await it.info("d-1")).serving);
-    assert.equal(it.nodes["d-1"].process.exitCode, null, it.log("d-1"));
-    await loseDiskAnd(moved);
-    await eventually("it exits", () => it.log("d-1").includes(`cannot listen on ${moved}`));
+    await it.kill("d-1");
+    const otherProgram = createServer((socket) => socket.unref().on("error", () => {})).listen(node.address.split(":")[1], "127.0.0.1");
+    t.after(() => void otherProgram.close());
+    await once(otherProgram, "listening");
+    startWithoutDisk();
+    await eventually("it exits", () => node.process.exitCode);
+    assert.match(it.log("d-1"), /cannot listen on/);
+    await it.propose("d", `--move-node d-1=127.0.0.1:${it.nextPort++}`);
+    startWithoutDisk();
+    await eventually("it serves or exits", async () => node.process.exitCode || (await it.info("d-1")).serving);
+    assert.equal(node.process.exitCode, null, it.log("d-1"));
   });
 
   await t.test("a node that is rebuilt from an archive which ends too early says that ledgers are missing", async () => {
