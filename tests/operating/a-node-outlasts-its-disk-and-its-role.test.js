@@ -88,6 +88,14 @@ test("in a network of five firms that need four", async (t) => {
     }
   });
 
+  await t.test("behind a proxy it stays closed on a new machine too, which has only its configuration", async () => {
+    await it.stop("e-1");
+    ["data", "data-mark", "node.tokens"].forEach((part) => it.remove("e-1", part));
+    it.configure("e-1", (text) => text.replace("[api]\n", '[api]\nallow_hosts = ["ledger.example"]\n'));
+    it.start("e-1");
+    await eventually("it refuses a caller with no token", async () => (await it.get("e-1", "/v1/outputs/0")).code === "unauthorized");
+  });
+
   await t.test("a payment that waited through a halt gets a receipt after the restart", async () => {
     await it.untilVoting("a-1", "b-1", "c-1", "d-1");
     await it.kill("d-1", "e-1", "e-2");

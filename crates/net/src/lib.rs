@@ -13,6 +13,7 @@ mod read_limit;
 mod server;
 mod tls;
 mod token_bucket;
+mod vain_connections;
 
 pub use connection::{Connection, Overrun, Sender};
 pub use holding::{holding, holding_until_sent};

@@ -24,6 +24,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::connection::{Connection, MeteredStream, Overrun};
 use crate::read_limit::{MIN_BYTES_PER_S, ReadLimit};
 use crate::tls::TlsCertificate;
+use crate::vain_connections::VainConnections;
 
 const MAX_HEADER_BYTES: usize = 16 << 10;
 /// A streamed reply of HTTP/2 is asked for no more while this much of it waits to be sent.
@@ -120,6 +121,7 @@ impl Server {
             limits: self.shared.limits,
             tasks: JoinSet::new(),
             open: VecDeque::new(),
+            vain: VainConnections::default(),
         };
         loop {
             tokio::select! {
@@ -152,6 +154,7 @@ struct Connections {
     tasks: JoinSet<()>,
     /// Oldest first.
     open: VecDeque<OpenConnection>,
+    vain: VainConnections,
 }
 
 struct OpenConnection {
@@ -163,6 +166,10 @@ struct OpenConnection {
 impl Connections {
     /// Whether there is room for one more, or another connection could make way.
     fn make_room(&mut self, from: IpAddr) -> bool {
+        let each = self.limits.connections_each.filter(|_| !from.is_loopback());
+        if each.is_some() && self.vain.are_too_many(from) {
+            return false;
+        }
         if let Some(at) = self.open.len().checked_sub(MAX_STRANGERS)
             && self.open[at].state.is_strangers()
         {
@@ -170,7 +177,7 @@ impl Connections {
         }
         let is_from_there = |open: &OpenConnection| open.from == from;
         let is_reached = |most| self.open.iter().filter(|open| is_from_there(open)).count() >= most;
-        match !from.is_loopback() && self.limits.connections_each.is_some_and(is_reached) {
+        match each.is_some_and(is_reached) {
             true => self.close_one(is_from_there),
             false => self.open.len() < self.limits.connections || self.close_one(|_| true),
         }
@@ -195,12 +202,18 @@ impl Connections {
     }
 
     fn close(&mut self, chosen: Option<usize>) -> bool {
-        let closed = chosen.and_then(|at| self.open.remove(at));
-        closed.inspect(|closed| closed.task.abort()).is_some()
+        let Some(closed) = chosen.and_then(|at| self.open.remove(at)) else {
+            return false;
+        };
+        if closed.state.is_strangers() {
+            self.vain.count(closed.from);
+        }
+        closed.task.abort();
+        true
     }
 
     fn forget(&mut self, task: tokio::task::Id) {
-        self.open.retain(|open| open.task.id() != task);
+        self.close(self.open.iter().position(|open| open.task.id() == task));
     }
 }
 
@@ -284,34 +297,60 @@ mod tests {
     use super::*;
     use crate::Sender;
 
-    #[tokio::test]
-    async fn a_client_that_fills_the_port_cannot_push_out_newcomers_before_they_say_who_they_are() {
-        let read_limit = Arc::new(ReadLimit::new(0));
-        let mut connections = Connections {
+    fn hundred_places(connections_each: Option<usize>) -> Connections {
+        Connections {
             limits: Limits {
                 connections: 100,
-                connections_each: None,
+                connections_each,
                 streams: None,
                 first_bytes: 0,
                 next_request: IDLE,
             },
             tasks: JoinSet::new(),
             open: VecDeque::new(),
-        };
-        let mut connect = || {
-            let from = Ipv4Addr::LOCALHOST.into();
-            assert!(connections.make_room(from));
-            let state = Arc::new(Connection::new(read_limit.clone()));
+            vain: VainConnections::default(),
+        }
+    }
+
+    fn connect(connections: &mut Connections, from: IpAddr) -> Option<Arc<Connection>> {
+        connections.make_room(from).then(|| {
+            let state = Arc::new(Connection::new(Arc::new(ReadLimit::new(0))));
             connections.open.push_back(OpenConnection {
                 task: connections.tasks.spawn(std::future::pending()),
                 from,
                 state: state.clone(),
             });
             state
-        };
+        })
+    }
+
+    fn client() -> Sender {
+        let (id, read_limit) = ([1; 32], Arc::new(ReadLimit::new(0)));
+        Sender::Client { id, read_limit }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_address_that_never_shows_credentials_gets_few_handshakes_and_a_client_gets_all() {
+        let mut connections = hundred_places(Some(10));
+        let [stranger, known] = [1, 2].map(|it| Ipv4Addr::new(192, 0, 2, it).into());
+        let mut handshakes = 0;
+        for _ in 0..2_000 {
+            handshakes += connect(&mut connections, stranger).iter().count();
+            connect(&mut connections, known)
+                .unwrap()
+                .set_sender(client());
+        }
+        assert!(handshakes < 600, "the stranger got {handshakes}");
+        tokio::time::advance(Duration::from_secs(1)).await;
+        assert!(connect(&mut connections, stranger).is_some());
+    }
+
+    #[tokio::test]
+    async fn a_client_that_fills_the_port_cannot_push_out_newcomers_before_they_say_who_they_are() {
+        let mut connections = hundred_places(None);
+        let mut connect = || connect(&mut connections, Ipv4Addr::LOCALHOST.into()).unwrap();
         for _ in 0..100 {
-            let (id, read_limit) = ([1; 32], read_limit.clone());
-            connect().set_sender(Sender::Client { id, read_limit });
+            connect().set_sender(client());
         }
         let newcomer = Arc::downgrade(&connect());
         for _ in 0..49 {

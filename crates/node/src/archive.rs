@@ -19,6 +19,7 @@ use tokio::sync::{OnceCell, watch};
 use trellis_store::Archive;
 
 use crate::NodeError;
+use crate::archive_readers::ArchiveReaders;
 use crate::threads::{Priority, TaskThread};
 
 const S3: &str = "s3://";
@@ -34,12 +35,6 @@ const SHUNNED: Duration = Duration::from_secs(60);
 
 thread_local! {
     static IS_IMPATIENT: Cell<bool> = const { Cell::new(false) };
-    static SERVES_CLIENTS: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Marks one of the API's few workers. An archive that hangs holds only one of them for longer than [`PATIENCE`].
-pub(crate) fn serve_clients_on_this_thread() {
-    SERVES_CLIENTS.set(true);
 }
 
 /// Runs work that an archive which hangs must not hold up.
@@ -160,8 +155,7 @@ pub struct Objects {
     is_interrupted: watch::Sender<bool>,
     /// When an impatient caller last waited in vain.
     hung_at: Mutex<Option<Instant>>,
-    /// Held by the one client's request that waits on, in case the archive is only slow.
-    long_wait: Mutex<()>,
+    readers: Arc<ArchiveReaders>,
 }
 
 impl Objects {
@@ -171,7 +165,7 @@ impl Objects {
             root,
             store: Arc::default(),
             hung_at: Mutex::default(),
-            long_wait: Mutex::default(),
+            readers: Arc::default(),
             thread: TaskThread::spawn("archive", Priority::Background, || ())?,
             is_interrupted: watch::Sender::new(false),
         })
@@ -203,11 +197,10 @@ impl Objects {
         work: impl Future<Output = object_store::Result<T>> + Send + 'static,
     ) -> io::Result<T> {
         let hangs = || io::Error::other("it does not answer");
-        if IS_IMPATIENT.get() && self.hung_at.lock().is_some_and(|at| at.elapsed() < SHUNNED)
-            || SERVES_CLIENTS.get() && self.long_wait.is_locked()
-        {
+        if IS_IMPATIENT.get() && self.hung_at.lock().is_some_and(|at| at.elapsed() < SHUNNED) {
             return Err(hangs());
         }
+        self.readers.admit_this_thread()?;
         let ((done, outcome), mut interruption) =
             (mpsc::channel(), self.is_interrupted.subscribe());
         self.thread.handle.spawn(async move {
@@ -217,12 +210,6 @@ impl Objects {
                 outcome = work => outcome.map_err(io::Error::other),
             })
         });
-        if SERVES_CLIENTS.get() {
-            return outcome.recv_timeout(PATIENCE).unwrap_or_else(|_| {
-                let _alone = self.long_wait.try_lock().ok_or_else(hangs)?;
-                outcome.recv().map_err(io::Error::other)?
-            });
-        }
         if !IS_IMPATIENT.get() {
             return outcome.recv().map_err(io::Error::other)?;
         }

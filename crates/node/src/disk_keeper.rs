@@ -1,19 +1,16 @@
 //! The thread that measures the data folder, copies history to the archive, and keeps the folder within its budget.
 
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
-use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::gauge::Gauge;
-use trellis_client::api::DiskStatus;
 use trellis_replica::{History, StorageError};
 use trellis_store::Archiver;
 
 use crate::NodeConfig;
+use crate::disk_meter::DiskMeter;
 use crate::metrics::Metrics;
 use crate::threads::{Priority, Thread};
 
@@ -23,26 +20,17 @@ const SEALS_SETTLE: Duration = Duration::from_secs(10);
 const HEADROOM_DIVISOR: u64 = 10;
 /// Between two rounds of archiving, the node looks this often for something to prune.
 const TICK: Duration = Duration::from_secs(1);
+/// A step that takes this long is reported as a failure, though it goes on. A mount that hangs never fails by itself.
+const HANG: Duration = Duration::from_secs(20);
 
 /// Dropping it waits for the request in progress, so interrupt the archive first.
 pub(crate) struct DiskKeeper {
     _stop: mpsc::Sender<()>,
     _thread: Thread,
-}
-
-#[derive(Default)]
-struct Gauges {
-    folder_bytes: Gauge,
-    needed_bytes: Gauge,
-    free_bytes: Gauge,
-    unarchived_ledgers: Gauge,
-    is_failing: Gauge,
-    failures: Counter,
+    _watcher: Thread,
 }
 
 struct Rounds {
-    folder: PathBuf,
-    index_folder: PathBuf,
     budget_bytes: Option<u64>,
     every: Duration,
     history: Arc<dyn History>,
@@ -51,8 +39,9 @@ struct Rounds {
     settled: u64,
     /// The archive may lack some of those ledgers, or a snapshot.
     is_archiving: bool,
-    gauges: Gauges,
-    metrics: Arc<Metrics>,
+    meter: Arc<DiskMeter>,
+    /// Is told when each step begins, and when it ends.
+    steps: mpsc::Sender<()>,
     stop: mpsc::Receiver<()>,
 }
 
@@ -65,70 +54,43 @@ impl DiskKeeper {
         metrics: &Arc<Metrics>,
     ) -> io::Result<DiskKeeper> {
         let (stop, stopped) = mpsc::channel();
+        let (steps, watched) = mpsc::channel();
+        let meter = Arc::new(DiskMeter::new(
+            config,
+            index_folder,
+            history.clone(),
+            metrics,
+        ));
         let rounds = Rounds {
-            folder: config.data.clone(),
             budget_bytes: config.disk.budget_bytes(),
             every: Duration::from_secs(config.archive.every_s.get()),
-            gauges: Gauges::register(metrics, config.disk.budget_bytes()),
-            metrics: metrics.clone(),
+            meter: meter.clone(),
+            steps,
             stop: stopped,
             settled: 0,
             is_archiving: false,
-            index_folder,
             history,
             archiver,
         };
         Ok(DiskKeeper {
             _stop: stop,
             _thread: Thread::spawn("disk-keeper", Priority::Background, || rounds.run())?,
+            _watcher: Thread::spawn("archive-watch", Priority::Background, move || {
+                report_hangs(&watched, &meter)
+            })?,
         })
     }
 }
 
-impl Gauges {
-    fn register(metrics: &Metrics, budget_bytes: Option<u64>) -> Gauges {
-        let (gauges, budget) = (Gauges::default(), Gauge::default());
-        budget.set(budget_bytes.unwrap_or(0) as i64);
-        for (name, help, gauge) in [
-            (
-                "folder_bytes",
-                "The size of the data folder, indexes included",
-                &gauges.folder_bytes,
-            ),
-            (
-                "folder_budget_bytes",
-                "What the data folder may take; 0 without a budget",
-                &budget,
-            ),
-            (
-                "folder_needed_bytes",
-                "What the data folder needs however much is pruned: the unspent outputs, the state and the indexes",
-                &gauges.needed_bytes,
-            ),
-            (
-                "disk_free_bytes",
-                "Free space on the data folder's file system",
-                &gauges.free_bytes,
-            ),
-            (
-                "unarchived_ledgers",
-                "Ledgers that it holds and its archive lacks; 0 without an archive",
-                &gauges.unarchived_ledgers,
-            ),
-            (
-                "archive_failing",
-                "1 from a failure of archiving until a round has succeeded",
-                &gauges.is_failing,
-            ),
-        ] {
-            metrics.register(name, help, gauge.clone());
+fn report_hangs(steps: &mpsc::Receiver<()>, meter: &DiskMeter) {
+    while steps.recv().is_ok() {
+        while steps.recv_timeout(HANG) == Err(RecvTimeoutError::Timeout) {
+            meter.measure();
+            meter.note_failure(
+                "the archive hangs or is very slow, so nothing is archived or pruned",
+            );
+            meter.warn_of_budget();
         }
-        metrics.register(
-            "archive_failures",
-            "Rounds of archiving that failed",
-            gauges.failures.clone(),
-        );
-        gauges
     }
 }
 
@@ -146,39 +108,13 @@ impl Rounds {
             if !self.work_for(self.every - settle) {
                 return;
             }
-            self.warn_of_budget();
+            self.meter.warn_of_budget();
         }
     }
 
     /// Returns whether it went well.
     fn report(&self, outcome: Result<(), StorageError>) -> bool {
-        if let Err(error) = &outcome {
-            self.gauges.failures.inc();
-            self.gauges.is_failing.set(1);
-            tracing::warn!("{error}");
-        }
-        outcome.is_ok()
-    }
-
-    fn warn_of_budget(&self) {
-        let Some(disk) = *self.metrics.disk.lock() else {
-            return;
-        };
-        let (bytes, budget, needed) = (disk.folder_bytes, disk.budget_bytes, disk.needed_bytes);
-        if bytes > budget {
-            tracing::warn!(
-                bytes,
-                budget,
-                "the data folder is over its budget, and nothing in it can go yet"
-            );
-        }
-        if disk.is_tight {
-            tracing::warn!(
-                needed,
-                budget,
-                "what cannot be pruned takes over three quarters of the disk budget; raise budget_mb"
-            );
-        }
+        outcome.map_err(|it| self.meter.note_failure(it)).is_ok()
     }
 
     /// Passes this much time, and takes at least one step of a round that has begun. After a failure it leaves the archive
@@ -187,7 +123,9 @@ impl Rounds {
         let began = Instant::now();
         let left = || time.saturating_sub(began.elapsed());
         while self.is_archiving || left() > TICK && self.archiver.is_some() {
+            _ = self.steps.send(());
             let outcome = self.tend().and_then(|()| self.archive_next());
+            _ = self.steps.send(());
             self.is_archiving &= outcome.is_ok();
             let pause = match self.is_archiving {
                 true => Duration::ZERO,
@@ -225,7 +163,7 @@ impl Rounds {
                 .map(|it| it.archive_next(self.settled));
             self.is_archiving = step.transpose()?.unwrap_or(false);
             if !self.is_archiving {
-                self.gauges.is_failing.set(0);
+                self.meter.note_finished_round();
                 self.measure();
             }
         }
@@ -234,28 +172,8 @@ impl Rounds {
 
     /// Returns the folder's size.
     fn measure(&self) -> u64 {
-        let (bytes, gauges) = (folder_bytes(&self.folder), &self.gauges);
-        gauges.folder_bytes.set(bytes as i64);
-        if let Ok(system) = rustix::fs::statvfs(&self.folder) {
-            gauges
-                .free_bytes
-                .set(system.f_bavail.saturating_mul(system.f_frsize) as i64);
-        }
-        let unarchived = self
-            .archiver
-            .as_ref()
-            .map_or(0, Archiver::unarchived_ledgers);
-        gauges.unarchived_ledgers.set(unarchived as i64);
-        let in_store = self.archiver.as_ref().and_then(|it| it.needed_bytes().ok());
-        let needed_bytes = in_store.map_or(bytes, |it| it + folder_bytes(&self.index_folder));
-        gauges.needed_bytes.set(needed_bytes as i64);
-        *self.metrics.disk.lock() = self.budget_bytes.map(|budget_bytes| DiskStatus {
-            folder_bytes: bytes,
-            budget_bytes,
-            needed_bytes,
-            is_tight: needed_bytes > budget_bytes / 4 * 3,
-        });
-        bytes
+        (self.archiver.iter()).for_each(|it| self.meter.note_progress(it));
+        self.meter.measure()
     }
 }
 
@@ -264,19 +182,4 @@ pub(crate) fn excess(bytes: u64, budget_bytes: Option<u64>) -> u64 {
     budget_bytes.map_or(0, |budget| {
         bytes.saturating_sub(budget - budget / HEADROOM_DIVISOR)
     })
-}
-
-/// Files come and go while it looks, so those that it cannot see count for nothing.
-pub(crate) fn folder_bytes(path: &Path) -> u64 {
-    let size = |entry: fs::DirEntry| match entry.metadata() {
-        Ok(metadata) if metadata.is_dir() => folder_bytes(&entry.path()),
-        Ok(metadata) => metadata.blocks() * 512,
-        Err(_) => 0,
-    };
-    fs::read_dir(path)
-        .into_iter()
-        .flatten()
-        .flatten()
-        .map(size)
-        .sum()
 }

@@ -11,7 +11,8 @@ use std::time::Duration;
 use trellis_ledger::SecretKey;
 use trellis_store::{Disk, Store};
 
-use crate::disk_keeper::{excess, folder_bytes};
+use crate::disk_keeper::excess;
+use crate::disk_meter::folder_bytes;
 use crate::{NodeConfig, NodeError};
 
 const RESERVE: &str = "reserve";

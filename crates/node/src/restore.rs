@@ -5,7 +5,8 @@ use std::sync::Arc;
 use trellis_replica::StorageError;
 use trellis_store::{Archiver, Disk, Opened, Options, RestoreError, Restored, read_history};
 
-use crate::disk_keeper::{excess, folder_bytes};
+use crate::disk_keeper::excess;
+use crate::disk_meter::folder_bytes;
 use crate::{DataFolder, NodeConfig, NodeError, key_file, open_archive};
 
 /// Reads from `source`, and keeps to the node's disk budget as the node itself would. `progress` is told each new tip.

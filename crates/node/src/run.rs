@@ -16,7 +16,7 @@ use trellis_store::{Archiver, Opened, Store, Unfinished, Writer, read_genesis, w
 use crate::absences::Absences;
 use crate::answer_queue::AnswerQueue;
 use crate::api_config::Tokens;
-use crate::archive::{impatiently, serve_clients_on_this_thread};
+use crate::archive::impatiently;
 use crate::checker::Checker;
 use crate::clock::Clock;
 use crate::disk_keeper::DiskKeeper;
@@ -48,7 +48,7 @@ const LAST_ARCHIVING: Duration = Duration::from_secs(17);
 
 /// Runs a node until SIGTERM or SIGINT. On SIGHUP it reloads the API's clients and certificate.
 pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
-    logging::start(&config.log);
+    let _log = logging::start(&config.log);
     trellis_net::open_files::raise_limit();
     let key = key_file::read(&config.key_file)?;
     let folder = DataFolder::open(&config.data, config.network)?;
@@ -96,10 +96,7 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
         let runtime = runtime
             .enable_all()
             .thread_name("api-work")
-            .on_thread_start(|| {
-                Priority::Checks.assume();
-                serve_clients_on_this_thread();
-            })
+            .on_thread_start(|| Priority::Checks.assume())
             .build()?;
         match runtime.block_on(node.live()) {
             Err(NodeError::Halt(Halt::Storage(StorageError::Damaged(what)))) => {

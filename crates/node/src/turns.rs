@@ -86,7 +86,7 @@ impl Turns {
         loop {
             let began = Instant::now();
             self.note_absence();
-            self.take_in(&mut entries)?;
+            self.watchdog.clone().watch(|| self.take_in(&mut entries))?;
             let now = self.clock.now();
             if let Some(took) = self.writers.wait_for_news(began) {
                 self.replica.note_sync(took);

@@ -12,6 +12,7 @@ const TICK: Duration = Duration::from_millis(250);
 const STUCK_TICKS: u32 = 12;
 
 /// Zero while the replica is between two pieces of work, and otherwise one more than the ticks that this one has taken.
+#[derive(Clone)]
 pub(crate) struct Watchdog(Arc<AtomicU32>);
 
 impl Watchdog {

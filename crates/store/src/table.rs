@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 use trellis_replica::StorageError;
 
 use crate::Name;
-use crate::disk::{Files, Handle};
+use crate::disk::{Files, Handle, PAGE_BYTES};
 
 /// Each entry has a checksum that covers its number.
 pub(crate) struct Table<T> {
@@ -49,12 +49,34 @@ impl<T: BorshSerialize + BorshDeserialize> Table<T> {
         Ok(self.files.list()?.into_iter().filter_map(number).collect())
     }
 
-    /// One more than the highest number that the files have room for.
+    /// One more than the highest number that the files have room for, padding apart.
     pub fn extent(&self) -> Result<u64, StorageError> {
-        (self.volumes()?.last()).map_or(Ok(0), |last| self.extent_of(*last))
+        let Some(&last) = self.volumes()?.last() else {
+            return Ok(0);
+        };
+        Ok(self.extent_of(last)? - self.padding_of(last)?)
     }
 
-    /// The same for one volume's file.
+    /// How many blank entries end a file whose last page was written whole, because of a bad sector.
+    fn padding_of(&self, volume: u64) -> Result<u64, StorageError> {
+        let Some(file) = self.files.open((self.name)(volume))? else {
+            return Ok(0);
+        };
+        let (size, width) = (file.size()?, self.width as u64);
+        if size == 0 || !size.is_multiple_of(PAGE_BYTES) {
+            return Ok(0);
+        }
+        let start = (size - PAGE_BYTES).next_multiple_of(width);
+        let page = file
+            .read_vec(start, (size - start) as usize)?
+            .unwrap_or_default();
+        let entries = page.chunks_exact(self.width).rev();
+        Ok(entries
+            .take_while(|it| it.iter().all(|byte| *byte == 0))
+            .count() as u64)
+    }
+
+    /// One more than the highest number that one volume's file has room for.
     pub fn extent_of(&self, volume: u64) -> Result<u64, StorageError> {
         let file = self.files.open((self.name)(volume))?;
         let bytes = file.map_or(Ok(0), |file| file.size())?;

@@ -29,6 +29,25 @@ impl Edit {
         presence: &Presence,
         keep_going: KeepGoing<'_>,
     ) -> Verdict {
+        let verdict = self.verdict_by_charter_alone(roster, rulebook, presence, keep_going);
+        match (&verdict, &rulebook.charter.with_presumed_margin()) {
+            (Verdict::Endorse, Some(charter)) => EditSafety {
+                charter,
+                keep_going,
+            }
+            .judge_room(roster, self),
+            _ => verdict,
+        }
+    }
+
+    /// The same, for firms that are known to have chosen their rollback margin.
+    pub fn verdict_by_charter_alone(
+        &self,
+        roster: &Roster,
+        rulebook: &Rulebook,
+        presence: &Presence,
+        keep_going: KeepGoing<'_>,
+    ) -> Verdict {
         let under = |charter| EditSafety {
             charter,
             keep_going,
@@ -132,7 +151,6 @@ impl EditSafety<'_> {
         let checks = || {
             check_new_name(before, edit)?;
             self.check_safety(&after)?;
-            self.check_presumed_margin(before, &after)?;
             self.check_no_firm_takes_over(before, &after)?;
             self.check_nobody_is_worse_off(before, &after, edit, present)
         };
@@ -243,24 +261,24 @@ impl EditSafety<'_> {
     }
 
     /// Firms that never chose a rollback margin keep the default one, for as long as their map has room for it.
-    fn check_presumed_margin(&self, before: &Roster, after: &Roster) -> Passed {
-        let Some(charter) = &self.charter.with_presumed_margin() else {
-            return Ok(());
+    fn judge_room(&self, before: &Roster, edit: &Edit) -> Verdict {
+        let after = edit
+            .applied_to(before.map())
+            .ok()
+            .filter(|it| it != before.map());
+        let Some(Err(verdict)) = after.map(|it| self.check_safety(&Roster::new(it))) else {
+            return Verdict::Endorse;
         };
-        let presumed = EditSafety { charter, ..*self };
-        let Err(verdict) = presumed.check_safety(after) else {
-            return Ok(());
-        };
-        match (presumed.judge_safety(before), verdict) {
-            (Verdict::Refuse(_), _) => Ok(()),
+        match (self.judge_safety(before), verdict) {
+            (Verdict::Refuse(_), _) => Verdict::Endorse,
             (Verdict::Endorse, Verdict::Refuse(why)) => {
                 let reason = format!(
                     "it takes away the map's room for a machine that is put back from a snapshot: {why}. To give that \
                      room up, the firms first pass `--charter protocol=3,rollback_margin=0`"
                 );
-                Err(Refusal::Unusable { reason }.into())
+                Refusal::Unusable { reason }.into()
             }
-            _ => Err(Verdict::Unknown),
+            _ => Verdict::Unknown,
         }
     }
 

@@ -31,6 +31,7 @@ use super::media::JSON;
 use super::pending::{self, ConfirmationTimes};
 use super::submit_queue::SubmitQueue;
 use crate::answer_queue::AnswerQueue;
+use crate::archive_readers::work_for_client;
 use crate::command::AsOf;
 use crate::handle::{Handle, Unavailable, View};
 
@@ -256,8 +257,8 @@ impl Context {
         let worker = acquire(&self.workers).await.ok_or_else(Failure::busy)?;
         let (api, client) = (self.api.clone(), self.client.clone());
         let done = tokio::task::spawn_blocking(move || {
-            let (_held, began) = ((worker, own_worker), thread_processor_time());
-            let outcome = work(&api);
+            let (_held, began) = (own_worker, thread_processor_time());
+            let outcome = work_for_client(worker, || work(&api));
             client.inspect(|client| {
                 client.charge_time(thread_processor_time().saturating_sub(began))
             });

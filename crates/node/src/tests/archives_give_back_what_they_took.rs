@@ -67,19 +67,20 @@ fn a_prefix_is_used_as_it_is_written_unless_an_archive_is_under_its_encoded_form
 }
 
 #[test]
-fn an_archive_that_hangs_holds_only_one_of_the_apis_workers() {
+fn an_archive_that_is_slow_or_hangs_holds_none_of_the_apis_workers() {
     let folder = tempfile::tempdir().unwrap();
     let archive = open_archive(folder.path().to_str().unwrap()).unwrap();
-    let (freed, free) = mpsc::channel();
+    let (workers, began) = (Arc::new(tokio::sync::Semaphore::new(8)), Instant::now());
     std::thread::scope(|scope| {
-        for _ in 0..4 {
-            scope.spawn(|| {
-                serve_clients_on_this_thread();
-                freed.send(archive.wait_for::<()>(std::future::pending()))
-            });
+        for worker in [(); 8].map(|()| workers.clone().try_acquire_owned().unwrap()) {
+            let read = || archive.wait_for::<()>(std::future::pending());
+            scope.spawn(move || crate::archive_readers::work_for_client(worker, read));
         }
-        let are_free = (0..3).all(|_| free.recv_timeout(Duration::from_secs(60)).is_ok());
+        while workers.available_permits() < 8 && began.elapsed().as_secs() < 60 {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let free = workers.available_permits();
         archive.interrupt_after(Duration::ZERO);
-        assert!(are_free);
+        assert_eq!(free, 8);
     });
 }

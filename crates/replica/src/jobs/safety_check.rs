@@ -45,6 +45,22 @@ impl SafetyCheck {
         let verdict = self
             .edit
             .verdict(&self.roster, &self.rulebook, &self.presence, keep_going);
+        self.result(verdict)
+    }
+
+    /// For the simulator, whose scenarios choose their margins under every version of the protocol.
+    pub fn run_by_charter_alone(&self, keep_going: KeepGoing<'_>) -> SafetyResult {
+        let SafetyCheck {
+            edit,
+            roster,
+            rulebook,
+            presence,
+            ..
+        } = self;
+        self.result(edit.verdict_by_charter_alone(roster, rulebook, presence, keep_going))
+    }
+
+    fn result(&self, verdict: Verdict) -> SafetyResult {
         SafetyResult {
             tier: self.tier,
             edit: self.edit.id(),

@@ -233,7 +233,9 @@ impl World {
             self.now_ms + takes_ms,
             Event::Found(
                 incarnation,
-                Box::new(Input::SafetyChecked(check.run(&|| in_time))),
+                Box::new(Input::SafetyChecked(
+                    check.run_by_charter_alone(&|| in_time),
+                )),
             ),
         );
     }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 pub use folder::Folder;
 pub use mapping::Mapping;
 pub(crate) use mapping::gather;
-pub(crate) use named::{Files, Handle};
+pub(crate) use named::{Files, Handle, PAGE_BYTES};
 
 /// A full disk is reported as [`io::ErrorKind::StorageFull`].
 pub trait Disk: Send + Sync {

@@ -12,7 +12,7 @@ use crate::Name;
 /// A long write is handed to the disk in pieces of this size, so that others' syncs can get in between.
 const WRITE_BACK_BYTES: usize = 1 << 20;
 /// A bad sector fails every read of its page.
-const PAGE_BYTES: u64 = 4096;
+pub(crate) const PAGE_BYTES: u64 = 4096;
 
 #[derive(Clone)]
 pub(crate) struct Files(pub Arc<dyn Disk>);

@@ -53,27 +53,6 @@ fn no_edit_may_use_the_room_up() {
     assert_eq!(small.judge("m10", lax(), &[]), Verdict::Endorse);
 }
 
-#[test]
-fn nor_in_a_network_that_is_older_than_the_margin_and_never_chose_one() {
-    let judge = |need| {
-        let (charter, roster) = flat("safety_margin = 1\nrollback_margin = 0\nprotocol = 1", 4, 5);
-        let edit = Edit {
-            change: trust(need, &["a", "b", "c", "d"]),
-            network: Default::default(),
-            firm: "a".into(),
-            serial: 1,
-            expiry_ms: 0,
-            follows: None,
-        };
-        safety(&charter).judge(&roster, &edit, &roster.validators())
-    };
-    let Verdict::Refuse(why) = judge(3) else {
-        panic!("the edit took the room away");
-    };
-    assert!(why.to_string().contains("room for a machine"), "{why}");
-    assert_eq!(judge(4), Verdict::Endorse);
-}
-
 /// Nobody can be split from `a`, since all need it. But it can close a ledger with `b` alone, and then forget that.
 #[test]
 fn a_firm_that_everyone_needs_cannot_be_split_from_its_own_past() {
