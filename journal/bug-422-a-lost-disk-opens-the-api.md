@@ -1,13 +1,13 @@
 # Bug 422: a lost disk opened the API
 
-**Who found it.** An independent test of the node operator's tools.
+**Who found it.** An independent test of a node operator's tools.
 
 **How it showed.** A node behind a proxy had its last token revoked, and then lost its data folder. It came back serving everyone.
 
 **The cause.** Only a file in the data folder said that tokens were required.
 
-**The fix.** The node keeps copies of that file beside its configuration and in the vote mark's folder, where it may write. Any one keeps the API closed. A setting that every node with clients must have was rejected, since it would stop working configurations.
+**The fix.** The node keeps copies of that file beside its configuration and in the vote mark's folder, where it may write. A new machine has none, so the configuration says it too: `require_tokens`, which the guide's example sets, and which is on by default once `allow_hosts` names a proxy.
 
-**What it costs, and what is left.** To open the API again, all three must be deleted. A node whose configuration lists no client, and that loses all three, still opens on loopback. Under the shipped systemd unit the configuration's folder is read-only, so only a vote mark on another volume helps.
+**What it costs, and what is left.** A node with `allow_hosts` and no tokens must now set `require_tokens = false`. A node cannot see a proxy that rewrites the host to `localhost`. Behind one, a new machine whose configuration has neither a client nor `require_tokens` is open, as any new node on loopback is.
 
 **The test.** `tests/operating/a-node-outlasts-its-disk-and-its-role.test.js`.

@@ -1,13 +1,13 @@
-# Bug 545: a node outlives a fork
-
-**Open.** No mend has been tried.
+# Bug 545: a node outlived a fork
 
 **Who found it.** An independent test of nodes under faults.
 
-**How it shows.** After a fork, a node runs on, and answers reads from its own chain.
+**How it showed.** Three firms ran their keys twice, and the ledger forked. A watcher that was paused while the others found the fork and stopped went on answering reads from its own chain.
 
-**Who is affected.** A node that was paused while its peers found the fork and stopped, in a network where more firms lied than its margins allow.
+**The cause.** A node that had once heard a quorum served for good. And a node that had stopped handed the proof to nobody, after its [last words](bug-197-a-watcher-outlives-a-fork.md).
 
-**The cause,** by reading: a node that has stopped hands the proof of the fork to nobody. See [bug 197](bug-197-a-watcher-outlives-a-fork.md).
+**The fix.** A node that was paused answers nothing until it has heard a quorum again. And each start that a fork refuses first links with its peers for 3 s, and shows them the seals of both chains. [Showing only the present](showing-only-the-present.md) has the options.
 
-**The test.** `tests/open-bugs/core/bug_545_a_node_outlives_a_fork.py`, which is expected to fail.
+**What it costs, and what is left.** Before they recover, the firms must end the restarts of stopped nodes. A node still answers reads from its own chain if it was only cut off, and meets no stopped node that is restarted within the hour, or if no stopped node holds rival seals as early as its tip.
+
+**The test.** `tests/operating/a-node-shows-only-the-present-chain.test.js`.

@@ -10,4 +10,4 @@
 
 **What it costs, and what is left.** An archive that takes over 3 s for a request serves one client at a time, and the others get `try_later`.
 
-**The test.** `an_archive_that_hangs_holds_only_one_of_the_apis_workers`, in `node`.
+That fix and its test gave way to those of [bug 1020](bug-1020-a-slow-archive-blocked-other-reads.md).

@@ -1,13 +1,13 @@
-# Bug 626: a snapshot skips the proofs of changes
-
-**Open.** No mend has been tried.
+# Bug 626: a snapshot skipped the proofs of changes
 
 **Who found it.** An independent test of a node operator's tools.
 
-**How it shows.** An archive passes its audit, but gives no receipt for a skipped ledger, and restores no other node past an edit.
+**How it showed.** A firm changed its quorum set, and changed it back. A node then started from a snapshot. Its archive gave no receipt for a skipped ledger, and restored no other node past the first edit.
 
-**Who is affected.** A node that started from a snapshot after one edit had undone another.
+**The cause.** The node asked for the proofs of changes only if the snapshot's map differed from its own.
 
-**The cause,** by reading: the search for a snapshot asks for the proofs of changes only if the snapshot's map differs from the one in hand.
+**The fix.** The snapshot's state lists every change. If one is later than the node has followed, it drops the fetch before it stores anything, proves the changes, and begins again. Always asking first was rejected, since a liar can answer that there were none.
 
-**The test.** `tests/open-bugs/node-operator/bug_626_a_snapshot_skips_the_proofs_of_changes.py`, which is expected to fail.
+**What it costs, and what is left.** In that case the snapshot's state is fetched twice. A node that skipped such proofs before this fix still lacks them, until it starts from an empty folder.
+
+**The test.** `tests/operating/a-snapshot-hides-no-change.test.js`.

@@ -1,13 +1,13 @@
-# Bug 726: a restore crosses a restart that it was not given
-
-**Open.** No mend has been tried.
+# Bug 726: a restore crossed a restart that it was not given
 
 **Who found it.** An independent test of a node operator's tools.
 
-**How it shows.** A restore succeeds, and `/v1/trust/changes` then says `try_later`.
+**How it showed.** A restore without `restarts/` succeeded, from a snapshot after a restart. The node could then prove that restart to no wallet.
 
-**Who is affected.** A node that is restored without its `restarts/`, from a snapshot after a restart.
+**The cause.** Restarts were checked only in the ledgers that were replayed.
 
-**The cause,** by reading: restarts are checked only in the ledgers that are replayed.
+**The fix.** A restore passes over any snapshot whose state has a restart, enacted or pending, that is not installed. The replay from an earlier one then stops at that restart, and names it.
 
-**The test.** `tests/open-bugs/node-operator/bug_726_a_restore_crosses_a_restart_that_it_was_not_given.py`, which is expected to fail.
+**What it costs, and what is left.** The second restore, with the restart installed, replays from there.
+
+**The test.** `tests/operating/a-snapshot-hides-no-change.test.js`.

@@ -1,13 +1,13 @@
-# Bug 732: a snapshot crosses a restart that was not given
-
-**Open.** No mend has been tried.
+# Bug 732: a snapshot crossed a restart that was not given
 
 **Who found it.** An independent test of the ledger's rules and trust edits.
 
-**How it shows.** A node follows an unproved restart that it was not given.
+**How it showed.** After an unproved restart, the firms returned to their first map. A node without the restart's file took a snapshot across it, and served.
 
-**Who is affected.** One that starts from a snapshot, after the firms have returned to the very map that it holds.
+**The cause.** That of [bug 626](bug-626-a-snapshot-skips-the-proofs-of-changes.md): a restart is checked where its change is followed, and no change was.
 
-**The cause,** by reading: nothing checks the snapshot's changes of the map if its map is the one in hand.
+**The fix.** The same. The node now waits, or stops and names the restart.
 
-**The test.** `tests/open-bugs/ledger/bug_732_a_snapshot_crosses_a_restart_that_was_not_given.py`, which is expected to fail.
+**What it costs, and what is left.** Nothing more.
+
+**The test.** `tests/operating/a-snapshot-hides-no-change.test.js` shows that changes which lead back to the same map are followed.

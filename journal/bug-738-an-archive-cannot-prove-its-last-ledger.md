@@ -1,13 +1,13 @@
-# Bug 738: an archive cannot prove its last ledger
-
-**Open.** No mend has been tried.
+# Bug 738: an archive could not prove its last ledger
 
 **Who found it.** An independent test of Trellis with proxies, databases and other services.
 
-**How it shows.** An archive gives no receipt for a payment in its last ledger.
+**How it showed.** A node with four seals on its last ledger was stopped 2 s after it. Its archive gave no receipt for that ledger.
 
-**Who is affected.** The archive of a node that was stopped just after that ledger.
+**The cause.** Seals became durable only with the next ledger, which in an idle network comes 8 s later. A stop dropped them.
 
-**The cause,** by reading: a node logs seals only some time after their ledger, and a stop does not wait for that.
+**The fix.** A node syncs its seals when it stops, and when no ledger has followed for 0.7 s. At a stop it also archives any seals that the bundle of its last ledger lacks.
 
-**The test.** `tests/open-bugs/connectors/bug_738_an_archive_cannot_prove_its_last_ledger.py`, which is expected to fail.
+**What it costs, and what is left.** One more sync for each ledger of an idle network. Seals that have not arrived by the stop are not waited for.
+
+**The test.** `tests/operating/an-archive-says-what-it-lacks.test.js`.
