@@ -1,6 +1,6 @@
 # Bug 58: nothing bounded how fast one lying firm could fill every disk
 
-**The rate is bounded now. That a liar can fill a disk at that rate is [still open](#what-is-still-open).**
+**The rate is bounded now. A firm that has nearly filled a disk gets only a trickle. That is [still open](#what-is-still-open).**
 
 ## How it showed
 
@@ -51,12 +51,26 @@ No format changed. A firm can send 95% of `max_firm_bytes` a second, which at th
 A firm whose own lanes have all failed can hand one validator that rate divided by the number of validators, once ten minutes' worth is used up. Among 130 validators that is 480 plain payments a second for each.
 Speed was not measured. It adds a few look-ups for each batch.
 
+## Leaving the end of the disk to the others
+
+A liar that stayed under its ceiling still stopped every node that had no budget, if nobody acted in time. We had argued, as below, that no rule could mend that. But the argument is about a steady rate.
+A node need not tell junk from payments to see whose bytes have filled its disk. So a firm that has stored eight times the room that is left now gets a 256th of its rates at that node.
+Once such nodes are a blocking set, no quorum acknowledges its batches. While they are fewer, the network can do without them.
+
+| Instead | Why not |
+| --- | --- |
+| A quota for each day | It holds back an honest firm although disks are empty, and only moves the day |
+| Slow every firm as the room shrinks | The liar then stops everyone's payments |
+
+Neither was built. `a_liar_that_keeps_under_its_ceiling_fills_no_disk` was expected to fail, and passes.
+The cost is that an honest firm which has filled the disks is slowed too, to 240 payments a second at the default ceiling, where all nodes would have stopped a little later.
+
 ## What is still open
 
-An honest quorum must make progress beside a liar, and a full disk stops a node. By default a node keeps every ledger, so a liar that stays under its ceiling still stops every node that has no budget, if nobody acts in time.
-`a_liar_that_keeps_under_its_ceiling_fills_no_disk` is expected to fail, and its control passes.
+The trickle is 4 GB a day for each of the three accounts, so the firms must still expel the liar, though they now have days or weeks for it. A node that starts again counts from nothing,
+and lets the liar take most of what is left. What a liar hands to other firms' lanes counts against it only at the validator that takes it.
 
-**Why no rule can mend it.** Junk can be valid payments among the liar's own addresses, which no node can tell from an honest firm's. Payments cost nothing, and a node must keep each that it has confirmed. So whatever rate honest firms are allowed
+**Why no steady rate can mend it.** Junk can be valid payments among the liar's own addresses, which no node can tell from an honest firm's. Payments cost nothing, and a node must keep each that it has confirmed. So whatever rate honest firms are allowed
 fills a disk of any size. A lower default would only move the day: to let one firm send the peak it must be 1.2 MB a second, which is 100 GB a day. It would also shrink that firm's share of each ledger, so we did not change it.
 
 **What an operator can do.** The firms can keep `max_firm_bytes` low, and give only the large ones [their own ceilings](own-ceilings.md). An archive and a budget bound the log, and the junk rules bound the unspent outputs. The archive still grows. The alert `TrellisDiskFilling` gives six hours' notice, and a liar can be expelled without its consent.

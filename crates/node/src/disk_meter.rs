@@ -86,7 +86,11 @@ impl DiskMeter {
         let (bytes, gauges) = (folder_bytes(&self.folder), &self.gauges);
         gauges.folder_bytes.set(bytes as i64);
         if let Ok(system) = rustix::fs::statvfs(&self.folder) {
-            (gauges.free_bytes).set(system.f_bavail.saturating_mul(system.f_frsize) as i64);
+            let free_bytes = system.f_bavail.saturating_mul(system.f_frsize);
+            gauges.free_bytes.set(free_bytes as i64);
+            // Some file systems report no size at all.
+            let is_finite = self.budget_bytes.is_none() && system.f_blocks > 0;
+            *self.metrics.unbudgeted_free_bytes.lock() = is_finite.then_some(free_bytes);
         }
         let archiving = *self.archiving.lock();
         let unarchived = archiving.map(|it| it.unarchived_ledgers + self.history.tip() - it.tip);

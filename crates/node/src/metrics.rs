@@ -51,6 +51,8 @@ pub(crate) struct Metrics {
     pub(crate) sync_seconds: Histogram,
     /// As the disk keeper last found it. `None` without a budget.
     pub(crate) disk: Mutex<Option<DiskStatus>>,
+    /// The room on the data folder's disk. `None` with a budget.
+    pub(crate) unbudgeted_free_bytes: Mutex<Option<u64>>,
 }
 
 impl Metrics {
@@ -74,6 +76,7 @@ impl Metrics {
             turn_seconds: Histogram::new(exponential_buckets(0.000_1, 4.0, 9)),
             sync_seconds: Histogram::new(exponential_buckets(0.000_1, 4.0, 9)),
             disk: Mutex::default(),
+            unbudgeted_free_bytes: Mutex::default(),
             registry: Mutex::new(registry),
         };
         metrics.register(

@@ -86,6 +86,7 @@ impl Turns {
         loop {
             let began = Instant::now();
             self.note_absence();
+            (self.replica).note_free_bytes(*self.metrics.unbudgeted_free_bytes.lock());
             self.watchdog.clone().watch(|| self.take_in(&mut entries))?;
             let now = self.clock.now();
             if let Some(took) = self.writers.wait_for_news(began) {

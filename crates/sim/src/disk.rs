@@ -206,6 +206,10 @@ impl SimDisk {
         self.0.lock().blown
     }
 
+    pub fn room(&self) -> Option<u64> {
+        self.0.lock().room
+    }
+
     pub fn set_room(&self, bytes: Option<u64>) {
         self.0.lock().room = bytes;
     }

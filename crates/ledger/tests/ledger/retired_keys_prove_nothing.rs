@@ -237,6 +237,20 @@ fn only_the_keys_of_the_readers_newest_map_count() {
     }
 }
 
+/// The reader sees the same bytes as in a network that has retired no key, where it must accept them.
+#[test]
+#[should_panic(expected = "retired keys have forged a receipt")] // Expected to fail: bug 1209.
+fn nor_do_retired_keys_count_for_a_reader_that_has_only_the_genesis() {
+    let (thief, mut network) = (History::new(), History::new());
+    ["north", "east", "south", "west"]
+        .iter()
+        .for_each(|firm| network.rotate(firm));
+    let forged = thief.proof("east", 1_000);
+    assert!(network.reader("east").verify(&forged).is_err());
+    let verdict = Verifier::new(&World::new().genesis, "east").verify(&forged);
+    assert!(verdict.is_err(), "retired keys have forged a receipt");
+}
+
 #[test]
 fn one_firms_edits_add_nothing_to_a_proof_and_one_map_to_what_a_wallet_keeps() {
     let mut history = History::new();

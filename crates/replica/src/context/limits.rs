@@ -19,6 +19,12 @@ pub(super) const SHARE_CREDIT_MS: u64 = 2_000;
 pub(super) const HANDOFF_CREDIT_MS: u64 = 600_000;
 /// How much of its share our own firm uses.
 pub(super) const OWN_RATE_PERCENT: u64 = 95;
+/// Another firm is *filling* our disk once it has stored this many times the room that is left...
+pub(super) const FILLING_RATIO: u64 = 8;
+/// ...and this many seconds of its ceiling, so that a disk which is full of something else is blamed on no firm.
+pub(super) const FILLING_LEAST_S: u64 = 10;
+/// It then gets this part of its rates, which at the default ceiling is 240 plain payments a second.
+pub(super) const FILLING_DIVISOR: u64 = 256;
 
 /// How long a partner goes on answering a summary.
 pub(super) const SUMMARY_STANDS_MS: u64 = 3_000;

@@ -132,6 +132,10 @@ impl Context<'_> {
         &self.outbox.disk_shares
     }
 
+    pub fn note_free_bytes(&mut self, bytes: Option<u64>) {
+        self.outbox.disk_shares.free_bytes = bytes;
+    }
+
     /// Counts `bytes` that we store against the firm of `node`.
     pub fn charge_disk(&mut self, share: Share, node: &PublicKey, bytes: usize) {
         (self.outbox.disk_shares).charge(&self.view, share, node, bytes);

@@ -52,6 +52,11 @@ impl Replica {
         self.shared.note_sync(took.as_millis() as u64);
     }
 
+    /// Tells how much room is left on a disk from which nothing is pruned, so that no one firm takes all of it.
+    pub fn note_free_bytes(&mut self, bytes: Option<u64>) {
+        self.shared.context().note_free_bytes(bytes);
+    }
+
     /// Seals become durable with the ledger after theirs. Call this between turns if none may follow for a while.
     pub fn sync_seals(&mut self, now: Now) -> Result<(), Halt> {
         if self.halt.is_none() {

@@ -161,6 +161,8 @@ impl World {
         let replica = &self.running(at).replica;
         let before = (replica.may_vote(), replica.counters());
         let writers_syncs = self.machines[at].disk.take_syncs();
+        let room = self.machines[at].disk.room();
+        self.running(at).replica.note_free_bytes(room);
         while let Process {
             replica, scheduler, ..
         } = self.running(at)

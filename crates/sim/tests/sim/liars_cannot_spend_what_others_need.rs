@@ -348,7 +348,6 @@ fn assert_the_disks_last(junk_payments: usize) {
 }
 
 #[test]
-#[should_panic(expected = "has filled a disk")] // Expected to fail: bug 58.
 fn a_liar_that_keeps_under_its_ceiling_fills_no_disk() {
     assert_the_disks_last(16);
 }

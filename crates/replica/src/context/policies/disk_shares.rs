@@ -3,13 +3,18 @@
 //! A batch goes into the log when it arrives, whether or not a ledger ever takes it. So no rule of the ledger could set
 //! this bound, and each node keeps its own accounts. They never make a proposal invalid. A firm that has overdrawn one
 //! must wait, as if its link were slow, and time alone pays the debt off.
+//!
+//! Any steady rate fills a disk in the end. So a firm that has taken most of ours gets only a trickle, and the rest is left to the others.
 
 use std::collections::BTreeMap;
 
 use trellis_ledger::PublicKey;
 
 use crate::context::View;
-use crate::context::limits::{HANDOFF_CREDIT_MS, OWN_RATE_PERCENT, SHARE_CREDIT_MS};
+use crate::context::limits::{
+    FILLING_DIVISOR, FILLING_LEAST_S, FILLING_RATIO, HANDOFF_CREDIT_MS, OWN_RATE_PERCENT,
+    SHARE_CREDIT_MS,
+};
 
 /// The ways in which a firm can have us store something. Each has its own account, so that what others can cause in one
 /// does not hold up the firm in another.
@@ -23,9 +28,22 @@ pub(crate) enum Share {
     Handoffs,
 }
 
-/// By the firm's name, which no edit changes: when each of its accounts will be paid off, in nanoseconds of the steady clock.
 #[derive(Default)]
-pub(crate) struct DiskShares(BTreeMap<String, [u64; 3]>);
+pub(crate) struct DiskShares {
+    /// By the firm's name, which no edit changes.
+    firms: BTreeMap<String, Accounts>,
+    /// `None` if the driver does not say, as when pruning gives the room back.
+    pub free_bytes: Option<u64>,
+}
+
+#[derive(Default)]
+struct Accounts {
+    /// When each will be paid off, in nanoseconds of the steady clock.
+    paid_ns: [u64; 3],
+    /// In all three together, since our start.
+    stored_bytes: u64,
+    is_filling: bool,
+}
 
 const NS_PER_MS: u64 = 1_000_000;
 
@@ -55,19 +73,32 @@ impl DiskShares {
         let Some(firm) = firm_of(view, node) else {
             return;
         };
-        if !self.0.contains_key(firm) {
+        if !self.firms.contains_key(firm) {
             let map = view.roster().map();
-            self.0.retain(|firm, _| map.firm(firm).is_some());
-            self.0.insert(firm.clone(), [0; 3]);
+            self.firms.retain(|firm, _| map.firm(firm).is_some());
+            self.firms.insert(firm.clone(), Accounts::default());
         }
-        let paid_ns = &mut self.0.get_mut(firm).expect("it was just added")[share as usize];
+        let accounts = self.firms.get_mut(firm).expect("it was just added");
+        accounts.stored_bytes += bytes as u64;
+        let is_filling = (self.free_bytes)
+            .is_some_and(|it| accounts.stored_bytes / FILLING_RATIO > it)
+            && accounts.stored_bytes > FILLING_LEAST_S * view.ceiling_of(node)
+            && Some(firm) != firm_of(view, &view.key);
+        if !std::mem::replace(&mut accounts.is_filling, is_filling) && is_filling {
+            tracing::warn!(
+                firm,
+                "this firm has nearly filled the disk, and is slowed until there is more room"
+            );
+        }
+        let rate = rate(view, share, node) / if is_filling { FILLING_DIVISOR } else { 1 };
+        let paid_ns = &mut accounts.paid_ns[share as usize];
         *paid_ns = (*paid_ns).max(view.now.steady_ms.saturating_mul(NS_PER_MS));
-        *paid_ns = paid_ns.saturating_add(duration_ns(bytes as u64, rate(view, share, node)));
+        *paid_ns = paid_ns.saturating_add(duration_ns(bytes as u64, rate));
     }
 
     fn paid_ns(&self, view: &View, share: Share, node: &PublicKey) -> u64 {
-        let accounts = firm_of(view, node).and_then(|firm| self.0.get(firm));
-        accounts.map_or(0, |it| it[share as usize])
+        let accounts = firm_of(view, node).and_then(|firm| self.firms.get(firm));
+        accounts.map_or(0, |it| it.paid_ns[share as usize])
     }
 
     /// From when the firm of `node` has not overdrawn this account.
