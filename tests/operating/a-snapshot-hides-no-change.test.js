@@ -49,3 +49,13 @@ test("in a network that makes a snapshot every 20 ledgers", async (t) => {
     assert.ok((await it.ok("archive restore c/c-1/node.toml")).match(/ledgers up to (\d+)/)[1] > applied);
   });
 });
+
+test("a node that cannot get the seals of retired keys gives a receipt under the present map", async (t) => {
+  const it = await Firms.found(t, 45, allNeed(3, ["a", "b", "c", "d"]), { ledgerMs: 100 });
+  const { id, ledger } = await it.pay();
+  for (const firm of ["b", "c", "d"]) await it.replaceKey(firm, `${firm}-1`, `${firm}-1`, `${firm}-new`, "a-1");
+  await it.kill("a-1");
+  let reply;
+  await eventually("it gives one", async () => (reply = await it.get("d-new", `/v1/payments/${id}/receipt?ledger=${ledger}`)).receipt);
+  assert.equal(reply.trust_map, (await it.info("d-new")).tip.trust_map);
+});
