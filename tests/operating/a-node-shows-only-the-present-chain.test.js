@@ -50,6 +50,12 @@ test("in a network of four firms that need three", async (t) => {
     it.start(...names);
     for (const name of names) await eventually(`${name} is at ledger ${ledger}`, async () => (await it.info(name)).tip?.sequence >= ledger);
   };
+  /** Meanwhile it restarts any of `others` that ends, as their supervisors would. */
+  const untilFork = (name, others) =>
+    eventually(`${name} finds the fork`, () => {
+      it.start(...others.filter((other) => it.nodes[other].process.exitCode ?? it.nodes[other].process.signalCode));
+      return it.log(name).includes("the ledger has forked");
+    });
   await it.untilVoting(...all);
   const shared = await it.pay();
   await it.stop(...all);
@@ -65,7 +71,7 @@ test("in a network of four firms that need three", async (t) => {
   quorum.forEach((name) => copy(`image-${name}`, it.nodes[name].dir));
   await runUntil(quorum, applied + 30);
   it.start("d-1");
-  await eventually("d finds the fork", () => it.log("d-1").includes("the ledger has forked"));
+  await untilFork("d-1", quorum);
   await it.kill(...all);
   const receipt = ({ id }) => it.run(`archive receipt archive-d-1 ${id} --network ${it.network} --firm d`);
 
@@ -79,10 +85,6 @@ test("in a network of four firms that need three", async (t) => {
   await t.test("a node that missed the proof of a fork gets it from one that has stopped", async () => {
     copy("unaware", it.nodes["a-1"].dir);
     it.start("a-1");
-    await eventually("it stops too", async () => {
-      it.start("d-1");
-      await it.nodes["d-1"].ended;
-      return it.log("a-1").includes("the ledger has forked");
-    });
+    await untilFork("a-1", ["d-1"]);
   });
 });

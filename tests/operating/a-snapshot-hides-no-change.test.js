@@ -20,13 +20,16 @@ test("in a network that makes a snapshot every 20 ledgers", async (t) => {
     for (const firms of ["e, d, c, b, a", "a, b, c, d, e"]) await it.propose("b", `--rely-on "4 of (${firms})"`);
     assert.equal(await map(), first);
     const { ledger } = await it.pay();
-    await it.kill("e-1");
-    it.remove("e-1", "data");
     it.configure("e-1", (text) => text.replace(/^location = .*/m, ""));
     await eventually("later snapshots are made", async () => (await it.info("a-1")).applied > ledger + 80);
-    it.start("e-1");
-    await it.untilVoting("e-1");
-    assert.match(it.log("e-1"), /installing a snapshot/);
+    // A node is free to replay instead, if no snapshot is proved in time.
+    await eventually("it has started from one", async () => {
+      await it.kill("e-1");
+      it.remove("e-1", "data");
+      it.start("e-1");
+      await it.untilVoting("e-1");
+      return it.log("e-1").includes("installing a snapshot");
+    });
     await it.kill("a-1", "b-1", "c-1", "d-1");
     const reply = await it.get("e-1", "/v1/trust/changes");
     it.start("a-1", "b-1", "c-1", "d-1");

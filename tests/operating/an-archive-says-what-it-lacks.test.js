@@ -16,7 +16,7 @@ test("in a network that rests between payments", async (t) => {
 
   await t.test("the archive of a node that was stopped proves its last ledger", async (t) => {
     t.after(() => it.start("a-1"));
-    await eventually("all have sealed it", async () => (await it.get("a-1", `/v1/ledgers/${ledger}/seals`)).seals?.length === 4);
+    await eventually("a quorum has sealed it", async () => (await it.get("a-1", `/v1/ledgers/${ledger}/seals`)).seals?.length >= 3);
     await it.stop("a-1");
     const { code, all } = await receipt(id, ledger);
     assert.equal(code, 0, all);
