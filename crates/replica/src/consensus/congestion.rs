@@ -17,8 +17,9 @@ use std::time::Duration;
 use trellis_quorum::NodeSet;
 
 use super::limits::{
-    AVERAGED_TICKS, FEW_FIRMS, FIRST_LATENCY_MS, LATENCY_SAMPLES, MAX_INTERVAL_MS, MAX_STEP_MS,
-    MIN_INTERVAL_MS, MOST_COUNTED_LATENESS_US, SLICE_MEASURE_MS,
+    AVERAGED_TICKS, CROWDED_INTERVAL_MS, FEW_FIRMS, FIRST_LATENCY_MS, LARGE_NETWORK_WEIGHT,
+    LATENCY_SAMPLES, MAX_INTERVAL_MS, MAX_STEP_MS, MIN_INTERVAL_MS, MOST_COUNTED_LATENESS_US,
+    SLICE_MEASURE_MS,
 };
 use crate::context::View;
 
@@ -159,19 +160,33 @@ impl Congestion {
 
     /// Full processors delay each tick many times over before they add much to a slot among distant firms.
     fn load_ms(&self, view: &View) -> u64 {
-        self.lateness_us * view.config.tuning.lateness_factor / 1_000
+        let weight = if view.spreads() {
+            LARGE_NETWORK_WEIGHT
+        } else {
+            1
+        };
+        self.lateness_us * view.config.tuning.lateness_factor * weight / 1_000
+    }
+
+    /// The interval that our processors call for. In a small network, one longer than a slot takes would leave them idle.
+    /// In a large one they have batches to check meanwhile, and each slot that is saved spares them a thousand messages.
+    fn relief_ms(&self, view: &View, latency_ms: u64) -> u64 {
+        let load_ms = self.load_ms(view);
+        let crowded_ms = u64::from(view.spreads()) * (2 * load_ms).min(CROWDED_INTERVAL_MS);
+        load_ms.min(latency_ms).max(crowded_ms)
     }
 
     /// The interval that we advise. It goes by the quickest of the newest slots: a standing queue slows them all, and a
-    /// failed leader only one. It is never longer than that slot took, which would leave machines idle.
+    /// failed leader only one.
     pub fn aim_ms(&self, view: &View) -> u64 {
         let newest = self.samples_ms.iter().take(LATENCY_SAMPLES / 2);
         let latency_ms = newest.copied().min().unwrap_or(self.latency_ms);
         let share_ms = latency_ms * view.config.tuning.slot_interval_percent / 100;
         // A disk that has stalled for longer than a whole slot may do so at any sync, and fewer slots need fewer syncs.
-        let strain_ms = (self.load_ms(view)).max(view.stall_ms.saturating_sub(latency_ms));
+        let stall_ms = view.stall_ms.saturating_sub(latency_ms).min(latency_ms);
+        let strain_ms = self.relief_ms(view, latency_ms).max(stall_ms);
         // Slots that a narrow window cannot hold would only bunch up behind it.
-        let aim_ms = (share_ms.max(latency_ms / view.window())).max(strain_ms.min(latency_ms));
+        let aim_ms = (share_ms.max(latency_ms / view.window())).max(strain_ms);
         aim_ms.clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS)
     }
 

@@ -40,6 +40,10 @@ pub(super) const MAX_PROPOSAL_AGE_MS: u64 = 1_000;
 pub(super) const AVERAGED_TICKS: u64 = 64;
 /// ...each counting as no more than this, since one stall says little about the next turn.
 pub(super) const MOST_COUNTED_LATENESS_US: u64 = 20_000;
+/// In a network that is large enough for forwarders, that lateness counts this many times...
+pub(super) const LARGE_NETWORK_WEIGHT: u64 = 3;
+/// ...and can put slots this far apart, even if each takes less. That leaves processor time for liars and for nodes that catch up.
+pub(super) const CROWDED_INTERVAL_MS: u64 = 900;
 
 // Laggards.
 
