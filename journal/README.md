@@ -604,8 +604,8 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [890](bug-890-a-respelt-reference-redeemed-twice.md) | A bank reference that was spelt anew redeemed twice |
 | [891](bug-891-a-revoked-tokens-block-was-recorded.md) | A revoked token's block and limits were recorded |
 | [900](bug-900-a-search-by-phone-finds-payments-to-other-people.md) | A search by phone number found payments to other people |
-| [901](bug-901-a-rebuild-erases-details-from-after-an-erasure.md) | A rebuild erases details from after an erasure |
-| [902](bug-902-an-erasure-deletes-a-note-about-other-people.md) | An erasure deletes a note about other people |
+| [901](bug-901-a-rebuild-erases-later-details.md) | A rebuild erases details from after an erasure |
+| [902](bug-902-an-erasure-takes-others-notes.md) | An erasure deletes a note about other people |
 
 ## Superseded
 

@@ -6,7 +6,7 @@
 
 **The cause.** The erasure knew only whole numbers.
 
-**The fix.** It takes out every note on the customer's reviews, and any note or reason with all words of one of its names, or the last seven digits of one of its numbers.
+**The fix.** It takes out every note on the customer's reviews, and any note or reason with one of its names of two or more words, or the last seven digits of one of its numbers.
 
 **What it costs.** A note about a namesake goes too. A nickname or half a name in a note about somebody else stays.
 

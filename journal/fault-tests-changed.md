@@ -510,3 +510,4 @@ the open reviews must be credits to the one customer who is ever blocked, and th
 
 After that reading, `an_erasure_also_erases_from_a_restored_backup_and_spares_later_details` went back to its assertion of 0.2.0, that the details are gone. It had been
 tightened to "noted as erased", which never passed: a customer's own name and number are deleted as replaced, and no record names them afterward. Nobody else has checked that.
+To note them as erased too, `books/saving.rs` would have to erase before it follows the changed profiles. That is left to try.

@@ -25,4 +25,4 @@ For SQLite we first meant to check at every start. That would make each command 
 
 ## What it costs
 
-COSTS
+Each statement that writes runs a trigger, and each transaction looks for the mark. SQLite writes each hashed row once more. All tables are read once at the upgrade and after a restore, and nothing is written meanwhile. We have not timed any of this.

@@ -5,8 +5,8 @@ import { readFile } from "node:fs/promises";
 import { after, before, describe, test } from "node:test";
 
 import { Firm } from "./firms.js";
-import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
-import { SETBACKS } from "./setbacks.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
+import { SETBACKS, whileStopped } from "./setbacks.js";
 
 const PHONE = "+254700000001";
 const usd = (from, to, amount, more) => ({ from, to, amount, asset: "USD", ...more });
@@ -132,10 +132,14 @@ for (const [kind, startDatabase] of Object.entries({ SQLite: sqliteFile, Postgre
     test("are not written by a remittance that had read them before (bug 411)", async (t) => {
       const { north, east, erase, stored } = await open(t, startDatabase);
       await north.addCustomer("bea", { name: "Bea Secret" });
-      let erasing;
-      north.receiver.screen = async ({ type }) => (type === "remittance.proposed" && (await (erasing ??= erase("bea"))), { verdict: "allow" });
+      const erasures = [];
+      north.receiver.screen = async ({ type }) => {
+        if (type === "remittance.proposed" && erasures.length === 0) erasures.push(erase("bea"));
+        await Promise.all(erasures);
+        return { verdict: "allow" };
+      };
       await east.settle("/v1/remittances", usd("eve", "bea", "1", { firm: "north" }));
-      assert.ok(erasing, "the remittance was never screened");
+      assert.equal(erasures.length, 1, "the remittance was never screened");
       assert.doesNotMatch(await stored(), /Secret/);
     });
 
@@ -152,10 +156,14 @@ for (const [kind, startDatabase] of Object.entries({ SQLite: sqliteFile, Postgre
 
     test("leave the other customer its side of a remittance within the firm", async (t) => {
       const { north, erase, stored } = await open(t, startDatabase);
+      await erase("shop");
       await Promise.all([north.addCustomer("shop", { name: "Corner" }), north.addCustomer("cy", { name: "Secret" }, { USD: "1" })]);
       await allIsScreened(north);
       for (const [from, to] of [["shop", "cy"], ["cy", "shop"]]) await north.settle("/v1/remittances", usd(from, to, "1", { firm: "north" }));
       await erase("cy");
+      // This posts the shop's earlier erasure again (bug 901).
+      await whileStopped(north, () => trellis("gateway", "rebuild", north.config));
+      await north.ready();
       const { entries } = await north.call("GET", "/v1/customers/shop/history");
       const { payments } = await north.call("GET", "/v1/payments?customer=shop");
       assert.deepEqual([entries[0], payments[0]].map((it) => JSON.stringify(it).match(/Corner|Secret/g)), [["Corner"], ["Corner"]]);
@@ -170,7 +178,7 @@ for (const [kind, startDatabase] of Object.entries({ SQLite: sqliteFile, Postgre
       north.receiver.screen = () => 500;
       for (const key of ["one", "two"]) await north.send("POST", "/v1/payments", usd("shop", east.customers.get("eve"), "1"), { key });
       const [decided, left] = (await north.call("GET", "/v1/reviews?state=screening")).reviews;
-      const notes = [[decided.id, "Shiru is her nickname"], ["none", "KAMAU, Wanjiru rang"], ["none", "rang 0700 000 001"], ["none", "Peter Kamau rang"]];
+      const notes = [[decided.id, "Shiru is her nickname"], ["none", "KAMAU, Wanjiru rang"], ["none", "rang 0700 000 001"], ["none", "Peter Kamau rang Wanjiru Otieno"]];
       for (const [id, note] of notes) await north.send("PUT", `/v1/reviews/${id}/decision`, { allow: false, note });
       await erase("shop");
       const log = JSON.stringify(await north.database.query("SELECT detail FROM audit"));

@@ -37,11 +37,11 @@ pub async fn erase(session: &mut Session, erased: &[(Text, u64)]) -> Result<()> 
         session
             .execute(&format!("DELETE FROM {BEFORE}"), params())
             .await?;
-        let own_rests =
-            format!("UPDATE {ERASED} SET customer = NULL, rest = NULL WHERE customer = $1");
-        session
-            .execute(&own_rests, vec![customer.as_str().into()])
-            .await?;
+        let own_rests = format!(
+            "UPDATE {ERASED} SET customer = NULL, rest = NULL WHERE customer = $1
+             AND NOT EXISTS (SELECT 1 FROM finished_erasures AS done WHERE done.customer = $1 AND done.ledger = $2)"
+        );
+        session.execute(&own_rests, params()).await?;
     }
     Ok(())
 }

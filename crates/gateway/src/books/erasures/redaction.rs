@@ -6,7 +6,7 @@ use serde_json::Value;
 use trellis_books::Text;
 
 use crate::model::{AuditEntry, check_id, is_phone};
-use crate::names::words;
+use crate::names::{names_agree, words};
 use crate::typed::{has_phone, readings};
 
 pub const ERASED: &str = "(erased)";
@@ -106,12 +106,15 @@ impl Subject {
         self.phones.iter().any(|it| has_phone(text, it))
     }
 
-    /// Whether text that staff typed has all words of one of the names, or the end of one of the numbers.
+    /// Whether text that staff typed has one of the names, or the end of one of the numbers. A single word could be anybody.
     fn is_described(&self, text: &str) -> bool {
         let typed = words(text);
         let has_name = |name: &String| {
-            name.split(' ')
-                .all(|word| typed.iter().any(|it| it == word))
+            let count = name.split(' ').count();
+            count > 1
+                && typed
+                    .windows(count)
+                    .any(|it| names_agree(&it.join(" "), name))
         };
         let has_end =
             |phone: &String| has_phone(text, &phone[phone.len().saturating_sub(LOCAL_DIGITS)..]);
