@@ -7,6 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Firm } from "../gateway/firms.js";
 import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "../gateway/processes.js";
+import { loseSpare } from "../gateway/setbacks.js";
 
 const RULES = `
 approval_above = { USD = "100" }
@@ -273,7 +274,7 @@ describe("each kind of database", { concurrency: true }, () => {
         const { ledger } = await firm.call("GET", "/v1/status");
         await Promise.all(firm.gateways.map((gateway) => gateway.kill()));
         firm.receiver.mayDiffer = () => true;
-        await putBack();
+        await Promise.all([putBack(), loseSpare(firm)]);
         for (const gateway of firm.gateways) gateway.start();
         await eventually("it has caught up", async () => (await firm.call("GET", "/v1/status")).ledger >= ledger);
         await firm.ready();
@@ -301,7 +302,7 @@ describe("each kind of database", { concurrency: true }, () => {
         assert.deepEqual([await giveBack(), outcome(await refund(entry))], ["confirmed", "confirmed"]);
         const { ledger } = await firm.call("GET", "/v1/status");
         await Promise.all(firm.gateways.map((gateway) => gateway.kill()));
-        await putBack();
+        await Promise.all([putBack(), loseSpare(firm)]);
         for (const gateway of firm.gateways) gateway.start();
         await eventually("it has caught up", async () => (await firm.call("GET", "/v1/status")).ledger >= ledger);
         const allow = async () => (await decide(review, true)).code;

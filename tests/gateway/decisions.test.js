@@ -5,6 +5,7 @@ import { after, before, describe, test } from "node:test";
 
 import { Firm, http } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { loseSpare } from "./setbacks.js";
 
 const LIFETIME_MS = 8_000;
 const usd = (from, to, amount) => ({ from, to, amount, asset: "USD" });
@@ -64,7 +65,7 @@ describe("each kind of database", { concurrency: true }, () => {
         const [paid, large] = [await pay(usd("ann", phone, "1"), "by-phone"), usd("ann", "eve", "60")];
         assert.equal(outcome(await once(large, "large")), "held");
         await firm.gateways[0].kill();
-        await putBack();
+        await Promise.all([putBack(), loseSpare(firm)]);
         firm.gateways[0].start();
         await firm.ready();
 

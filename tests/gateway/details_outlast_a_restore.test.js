@@ -1,21 +1,160 @@
-// Personal details are only in the firm's database, so a restore loses those from after its backup.
+// What a gateway has answered outlasts a restore of its database, since its folder has a spare copy. An erasure reaches that too.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { readFile, readdir, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
 
-import { knownBug } from "../known_bugs.js";
+import { startPair } from "./failover.js";
 import { Firm } from "./firms.js";
-import { Site, sqliteFile, startNetwork } from "./processes.js";
-import { SETBACKS } from "./setbacks.js";
+import { beneficiaryOf, person } from "./partner_firms.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { SETBACKS, whileStopped } from "./setbacks.js";
 
-knownBug("K8", test)("a name that was answered outlasts a restore from before it", async (t) => {
-  const site = await Site.open();
-  t.after(() => site.close());
-  const firm = new Firm(site, await startNetwork(site), "north", sqliteFile(site, "north"));
-  await firm.setUp([]);
-  const goBack = await SETBACKS["a backup"](firm);
-  await firm.addCustomer("ann", { name: "Ann Lee" });
-  await goBack();
-  await firm.ready();
-  assert.equal((await firm.call("GET", "/v1/customers/ann")).name, "Ann Lee");
+const PHONE = "+254700000001";
+const usd = (from, to, amount, more) => ({ from, to, amount, asset: "USD", ...more });
+
+let site, network;
+before(async () => {
+  site = await Site.open();
+  network = await startNetwork(site);
+});
+after(() => site?.close());
+
+/** North has the shop, and east has Eve. Both have money. A twin of north's has a spare copy of its own. */
+async function open(t, startDatabase = sqliteFile, gateways = 1) {
+  const annex = await Site.open();
+  t.after(() => annex.close());
+  const options = { keepsSpare: true, compliance: 'approval_above = { USD = "50" }' };
+  const north = new Firm(annex, network, "north", await startDatabase(annex, "books"), { ...options, gateways });
+  const east = new Firm(annex, network, "east", sqliteFile(annex, "east"), options);
+  await Promise.all([north.configure([east, north]), east.setUp([north])]);
+  for (const { config } of north.gateways.slice(1)) await writeFile(config, (await readFile(config, "utf8")).replace(/^audit_mark_file = .*/m, 'audit_mark_file = "twin/audit"'));
+  for (const gateway of north.gateways) gateway.start();
+  await north.ready();
+  await Promise.all([north.addCustomer("shop", { name: "Corner" }, { USD: "500" }), east.addCustomer("eve", { name: "Eve" }, { USD: "500" })]);
+  const backUp = async (setback = "a backup") => {
+    const goBack = await SETBACKS[setback](north);
+    return () => goBack().then(() => north.ready());
+  };
+  const get = (path) => eventually(`${path} is answered`, () => north.call("GET", path));
+  const erase = (id) => eventually(`${id} is erased`, () => north.call("POST", `/v1/customers/${id}/erasure`, {}));
+  const inFolder = async (folder) => {
+    const names = await readdir(join(north.dir, folder));
+    return (await Promise.all(names.map((name) => readFile(join(north.dir, folder, name), "latin1")))).join();
+  };
+  const inDatabase = async () => JSON.stringify(await north.database.query("SELECT details FROM personal_details UNION ALL SELECT rest FROM erased_details UNION ALL SELECT detail FROM audit"));
+  return { north, east, backUp, get, erase, inFolder, inDatabase };
+}
+
+describe("with a spare copy", { concurrency: 3 }, () => {
+  const CASES = [["a backup", sqliteFile], ["an empty database", sqliteFile], ["a backup under running gateways", startPostgres], ["a standby that lags", startPair]];
+  for (const [setback, startDatabase] of CASES) {
+    test(`names, notes, held requests, payouts' rows and the audit log outlast ${setback}`, async (t) => {
+      const { north, east, backUp, get } = await open(t, startDatabase);
+      const [restore, approver] = [await backUp(setback), { token: north.tokensWithout.pay }];
+      await north.importCustomers(["bob,+254700000002,Bob Brown"]);
+      await north.addCustomer("ann", { name: "Ann Lee", phone: PHONE });
+      await north.settle("/v1/remittances", usd("shop", "eve", "1", { firm: "east", details: { purpose: "rent" } }));
+      await east.settle("/v1/remittances", usd("eve", PHONE, "2", { firm: "north", details: { purpose: "fees" } }));
+      await north.receiver.expect("remittance.received", () => true);
+      for (const key of ["refused", "held"]) await north.send("POST", "/v1/payments", usd("shop", "ann", "60"), { key });
+      const [refused, held] = await Promise.all(["refused", "held"].map((key) => north.receiver.expect("review.held", (it) => it.idempotency_key === key)));
+      await north.call("PUT", `/v1/reviews/${refused.id}/decision`, { allow: false, note: "Not today" }, approver);
+      const payout = await north.settle("/v1/payouts", { from: "shop", asset: "USD", needs_approval: true, rows: [{ to: PHONE, amount: "3" }] });
+      await north.addCustomer("ann", { phone: "+254700000003" });
+      const paths = ["customers/ann", "customers/bob", "customers/ann/history", "payments", `reviews/${refused.id}`, `reviews/${held.id}`, `payouts/${payout.id}/rows`];
+      const shown = async () => JSON.stringify(await Promise.all(paths.map((path) => get(`/v1/${path}`))), (field, value) => (field === "as_of" ? undefined : value));
+      const [before, { entries }] = [await shown(), await get("/v1/audit")];
+      await east.gateways[0].kill();
+      await restore();
+
+      assert.equal(await shown(), before);
+      assert.deepEqual([(await get("/v1/audit")).entries.slice(-entries.length), (await get("/v1/audit/check")).problems], [entries, []]);
+      await eventually("it is allowed", () => north.call("PUT", `/v1/reviews/${held.id}/decision`, { allow: true }, approver));
+      await north.settle(`/v1/payouts/${payout.id}/approve`, {}, approver);
+      await eventually("both are paid unasked", async () => (await north.balances("ann")).USD === "65.00");
+      assert.deepEqual(north.receiver.faults, []);
+    });
+  }
+
+  test("a replay that was answered still comes after a restore, with the same words (bug 723)", async (t) => {
+    const { north, backUp, get } = await open(t);
+    const restore = await backUp();
+    await north.send("POST", "/v1/payments", usd("shop", "shop", "60"), { key: "held" });
+    await north.receiver.expect("review.held", () => true);
+    const isMarked = async () => (await north.database.query("SELECT 1 FROM webhooks WHERE taken_ms IS NULL")).length === 0;
+    await eventually("all are taken", async () => (await isMarked()) && (await get("/v1/status")).pending_webhooks === 0);
+    north.receiver.answer = () => 503;
+    const [{ count }, again] = [await north.call("POST", "/v1/webhooks/replay", { since_ms: 1 }), new Set()];
+    await restore();
+    north.receiver.answer = (event) => (again.add(JSON.stringify(event)), 204);
+    await eventually("all have come again", () => again.size === count);
+    assert.deepEqual([count > 1, north.receiver.faults], [true, []]);
+  });
+
+  test("a payee's firm cannot name another beneficiary after the sender's restore (bug 419)", async (t) => {
+    const { north, east, backUp, get } = await open(t);
+    await east.addCustomer("nameless");
+    const restore = await backUp();
+    const { id } = await north.settle("/v1/remittances", usd("shop", "nameless", "1", { firm: "east" }));
+    await east.database.execute(`UPDATE personal_details SET beneficiary = '${JSON.stringify(person("Someone Else"))}' WHERE customer = 'nameless'`);
+    await restore();
+    assert.equal(beneficiaryOf(await eventually("it has its details", () => get(`/v1/payments/${id}`).then((it) => it.ivms101 && it))), undefined);
+  });
+
+  for (const keepsSpare of [true, false]) {
+    test(`a held remittance pays no new holder of its number after the payee's restore${keepsSpare ? "" : ", even if the copy is lost"} (bug 309)`, async (t) => {
+      const { north, east, backUp } = await open(t);
+      north.options.keepsSpare = keepsSpare;
+      const [restore, KEPT] = [await backUp(), "+254700000009"];
+      await Promise.all([north.addCustomer("ann", { phone: PHONE }), north.addCustomer("cy", { phone: KEPT })]);
+      const orders = [PHONE, KEPT].map((to) => ["/v1/remittances", usd("eve", to, "60", { firm: "north" }), { key: to }]);
+      for (const order of orders) assert.equal((await east.send("POST", ...order)).body.code, "held");
+      const put = async () => {
+        for (const [id, phone] of [["ann", null], ["bob", PHONE], ["cy", KEPT]]) await north.addCustomer(id, { phone, name: null });
+      };
+      await put();
+      await restore();
+      await put();
+      for (const { id } of (await east.call("GET", "/v1/reviews?state=held")).reviews) await east.call("PUT", `/v1/reviews/${id}/decision`, { allow: true }, { token: east.tokensWithout.pay });
+      const answers = await Promise.all(orders.map((order) => east.settle(...order)));
+      assert.deepEqual(answers.map((it) => it.code ?? it.status), ["declined", "confirmed"]);
+    });
+  }
+
+  for (const [kind, startDatabase] of Object.entries({ SQLite: sqliteFile, PostgreSQL: startPostgres })) {
+    test(`on ${kind}, an erasure leaves no byte in any twin's copy, and a restore brings back all else`, async (t) => {
+      const { north, backUp, get, erase, inFolder, inDatabase } = await open(t, startDatabase, 2);
+      const restore = await backUp();
+      await north.addCustomer("ann", { name: "Secret", phone: PHONE }, { USD: "100" });
+      const orders = [["/v1/remittances", usd("ann", "shop", "1", { firm: "north" })], ["/v1/payments", usd("shop", PHONE, "1")], ["/v1/remittances", usd("ann", "eve", "60", { firm: "east", originator: person("Secret") })]];
+      const send = () => Promise.all([0, 1].flatMap((gateway) => orders.map((order, place) => north.send("POST", ...order, { gateway, key: `${gateway}-${place}` }))));
+      const traces = () => Promise.all(["spare", "twin/spare"].map(async (folder) => /Secret|254700000001/.test(await inFolder(folder))));
+      await send();
+      assert.deepEqual(await traces(), [true, true]);
+      await erase("ann");
+      assert.deepEqual(await traces(), [false, false]);
+      await north.addCustomer("ann", { name: "Ann Again" });
+      const { entries } = await get("/v1/customers/shop/history");
+      await restore();
+      await eventually("both twins have put all back", async () => JSON.stringify((await get("/v1/customers/shop/history")).entries) === JSON.stringify(entries));
+      await eventually("the erasure is finished again", async () => (await north.database.query("SELECT 1 FROM finished_erasures")).length > 0);
+      assert.deepEqual((await inDatabase()).match(/Secret|254700000001|Ann Again/g), ["Ann Again", "Ann Again"]);
+    });
+
+    test(`on ${kind}, a twin that missed an erasure and a restore puts back only what was not erased`, async (t) => {
+      const { north, get, erase, inFolder, inDatabase } = await open(t, startDatabase, 2);
+      const [putBack, [first, twin]] = [await north.database.dump(), north.gateways];
+      for (const [id, name] of [["ann", "Secret"], ["bob", "Bob Brown"]]) await north.call("PUT", `/v1/customers/${id}`, { name }, { gateway: 1 });
+      await twin.kill();
+      await erase("ann");
+      await whileStopped({ gateways: [first] }, putBack);
+      assert.equal((await get("/v1/customers/bob")).details_lost, true);
+      twin.start();
+      await eventually("the twin has erased", async () => !(await inFolder("twin/spare")).includes("Secret"));
+      assert.deepEqual([(await get("/v1/customers/bob")).name, await north.database.query("SELECT 1 FROM lost_details")], ["Bob Brown", []]);
+      assert.deepEqual((await inDatabase()).match(/Secret|Bob Brown/g), ["Bob Brown", "Bob Brown"]);
+    });
+  }
 });

@@ -7,7 +7,7 @@ import { after, before, describe, test } from "node:test";
 
 import { Firm } from "./firms.js";
 import { Site, eventually, run, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
-import { whileStopped } from "./setbacks.js";
+import { loseSpare, whileStopped } from "./setbacks.js";
 
 const usd = (from, to, amount) => ({ from, to, amount, asset: "USD" });
 /** Leaves the books as a release without tallies wrote them. */
@@ -151,7 +151,7 @@ describe("half a database", { concurrency: 4 }, () => {
     await firm.ready();
     const putBack = await database.dump();
     await goOn();
-    await whileStopped(firm, putBack);
+    await whileStopped(firm, () => Promise.all([putBack(), loseSpare({ dir: `${firm.dir}/marks` })]));
     await firm.ready();
     assert.equal((await firm.call("GET", "/v1/audit/check")).intact, false);
   });

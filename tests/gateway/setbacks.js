@@ -1,6 +1,7 @@
 // The ways in which a firm's books go back in time. None of them tells the gateway.
 
-import { cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { cp, mkdtemp, readFile, rename, rm, writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { isDeepStrictEqual } from "node:util";
 
 import { Firm } from "./firms.js";
@@ -28,14 +29,24 @@ export async function imageOf(folder) {
   };
 }
 
-/** Each notes the present, and returns the function that goes back to it, or further. */
+/** It is moved first, since a running gateway makes a new one at once. */
+export async function loseSpare({ dir }) {
+  const bin = await mkdtemp(`${dir}-lost-`);
+  await rename(join(dir, "spare"), bin).catch((error) => error.code === "ENOENT" || Promise.reject(error));
+  await rm(bin, { recursive: true });
+}
+
+const withSpare = (firm, goBack) => (firm.options.keepsSpare ? goBack : () => loseSpare(firm).then(() => goBack()));
+
+/** Each notes the present, and returns the function that goes back to it, or further. The spare copy is lost with the database,
+ * unless the firm has the option `keepsSpare`. */
 export const SETBACKS = {
   async "a backup"(firm) {
-    const putBack = await firm.database.dump();
+    const putBack = withSpare(firm, await firm.database.dump());
     return () => whileStopped(firm, putBack);
   },
-  "a backup under running gateways": (firm) => firm.database.dump(),
-  "an empty database": (firm) => () => whileStopped(firm, firm.database.empty),
+  "a backup under running gateways": async (firm) => withSpare(firm, await firm.database.dump()),
+  "an empty database": (firm) => () => whileStopped(firm, withSpare(firm, firm.database.empty)),
   async "an image of the machine"(firm) {
     const parts = [await firm.database.dump(), await imageOf(firm.dir)];
     return () => whileStopped(firm, () => Promise.all(parts.map((putBack) => putBack())));
@@ -43,7 +54,7 @@ export const SETBACKS = {
   async "a standby that lags"(firm) {
     const standby = await firm.database.addStandby();
     await standby.cut();
-    return standby.promote;
+    return withSpare(firm, standby.promote);
   },
   "a crash of the database": ({ database }) => () => database.kill().then(database.start),
 };

@@ -7,7 +7,7 @@ import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { steer, until, untilItIs } from "./payouts.js";
 import { Site, sqliteFile, startNetwork } from "./processes.js";
-import { whileStopped } from "./setbacks.js";
+import { loseSpare, whileStopped } from "./setbacks.js";
 
 let site, network;
 
@@ -70,7 +70,7 @@ describe("a payout", { concurrency: true }, () => {
     const send = () => order(firm, [PLAIN, PLAIN], {}, { key: "payroll" });
     await until(firm, await send(), ({ rows }) => rows.held === 2);
     await whileStopped(firm, async () => {
-      await firm.database.empty();
+      await Promise.all([firm.database.empty(), loseSpare(firm)]);
       firm.receiver.screen = () => ({ verdict: "allow" });
     });
     await firm.ready();
@@ -85,7 +85,7 @@ describe("a payout", { concurrency: true }, () => {
     const send = () => order(firm, [{ ...PLAIN, to: "+254700000001" }], { needs_approval: true }, { key: "payroll", token: firm.tokensWithout.review });
     const payout = await send();
     await renumber("+254700000002");
-    await whileStopped(firm, restore);
+    await whileStopped(firm, () => Promise.all([restore(), loseSpare(firm)]));
     await firm.ready();
     await renumber("+254700000002");
     assert.deepEqual(await send(), payout);

@@ -22,6 +22,7 @@ use crate::ivms101::Person;
 use crate::model::Amounts;
 use crate::phone_prefix::{MOST_PREFIXES, PhonePrefix};
 
+const DEFAULT_SPARE_MEGABYTES: u32 = 2_048;
 pub const CERTIFICATE: &str = "certificate.json";
 pub const CONFIG: &str = "gateway.toml";
 /// Standard Webhooks asks for this much. Whoever guesses a secret can tell the back end of money that never came.
@@ -68,6 +69,8 @@ pub struct Config {
     /// Where the gateway keeps the audit log's newest hash, so that it notices a log whose end has been cut off.
     #[serde(default = "default_audit_mark_file")]
     pub audit_mark_file: PathBuf,
+    /// How large the spare copy of personal details and audit entries may grow. Its folder is beside the `audit_mark_file`.
+    pub spare_megabytes: Option<NonZeroU32>,
     pub listen: SocketAddr,
     pub tls: Option<Tls>,
     /// Allows plain HTTP beyond this machine, as behind a proxy that adds TLS.
@@ -314,6 +317,7 @@ impl Config {
             seed_file: "seed.key".into(),
             database: "books.sqlite".into(),
             audit_mark_file: default_audit_mark_file(),
+            spare_megabytes: None,
             listen,
             tls: None,
             allow_plain_http: false,
@@ -366,6 +370,13 @@ impl Config {
         beside
             .map(|it| it.with_extension(""))
             .find(|it| it.is_file())
+    }
+
+    pub(crate) fn spare_bytes(&self) -> u64 {
+        u64::from(
+            self.spare_megabytes
+                .map_or(DEFAULT_SPARE_MEGABYTES, NonZeroU32::get),
+        ) << 20
     }
 
     pub(crate) fn screening_url(&self) -> Option<&String> {

@@ -9,11 +9,13 @@ mod link;
 pub mod location;
 pub mod schema;
 mod session;
+pub mod spare;
 mod sqlite_file;
 pub mod tallies;
 
 use std::fs::{self, OpenOptions, Permissions};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +31,7 @@ use self::guard::{Guard, Place};
 use self::link::Hosts;
 use self::session::{Either, MUST_BE_ADMITTED, Pool, REPORT_TIME, STATEMENT_TIME};
 pub use self::session::{Key, Param, Row, Session};
+use self::spare::Spare;
 use self::sqlite_file::SqliteFile;
 
 const GENERAL_CONNECTIONS: usize = 16;
@@ -74,6 +77,7 @@ pub struct Database {
     keeps_promises: bool,
     place: Place,
     guard: Arc<Guard>,
+    spare: Arc<Spare>,
     is_guarded: bool,
     is_salvage: bool,
 }
@@ -116,6 +120,7 @@ impl Database {
             keeps_promises: true,
             place: Place::File(SqliteFile::at(location).map_err(unusable)?),
             guard: Arc::default(),
+            spare: Spare::at(PathBuf::new()).into(),
             is_salvage: false,
             is_guarded: false,
         })
@@ -135,6 +140,7 @@ impl Database {
             keeps_promises: true,
             place: Place::Server,
             guard: Arc::default(),
+            spare: Spare::at(PathBuf::new()).into(),
             is_salvage: false,
             is_guarded: false,
         })
@@ -194,6 +200,37 @@ impl Database {
         }
     }
 
+    /// The same database, with its spare copy in that file.
+    pub(crate) fn with_spare(self, file: PathBuf) -> Database {
+        Database {
+            spare: Spare::at(file).into(),
+            ..self
+        }
+    }
+
+    pub(crate) fn spare(&self) -> &Spare {
+        &self.spare
+    }
+
+    /// Commits a transaction that has written `items` which no ledger can bring back. They go to both disks at once.
+    pub(crate) async fn commit_with_spare(
+        &self,
+        mut session: Session,
+        items: &[impl serde::Serialize],
+    ) -> Result<()> {
+        if items.is_empty() {
+            return session.commit().await;
+        }
+        let (receipt, text) = (
+            hex::encode(rand::random::<[u8; 16]>()),
+            serde_json::to_string(items)?,
+        );
+        let sql = "INSERT INTO spare_receipts VALUES ($1)";
+        session.execute(sql, vec![receipt.as_str().into()]).await?;
+        let (spared, committed) = tokio::join!(self.spare.append(&receipt, text), session.commit());
+        committed.and(spared)
+    }
+
     /// For checking it.
     pub fn unguarded(&self) -> Database {
         Database {
@@ -227,16 +264,7 @@ impl Database {
         if self.is_postgres() {
             return Ok(true);
         }
-        // Writers wait meanwhile, so it soon gives up.
-        let mut session = self.transaction().await?;
-        session
-            .execute("COMMIT; PRAGMA busy_timeout = 100", vec![])
-            .await?;
-        let emptied = session.one::<(i64,)>(
-            "PRAGMA wal_checkpoint(TRUNCATE); PRAGMA busy_timeout = 5000; BEGIN",
-            vec![],
-        );
-        Ok(emptied.await? == (0,))
+        self.transaction().await?.empty_log().await
     }
 
     /// For short reads, all of which see the database as it was at the first.
@@ -299,15 +327,20 @@ impl Database {
 
     /// For single statements that write, each of which commits by itself.
     pub async fn write(&self) -> Result<Session> {
+        let mut session = self.short_transaction().await?;
+        session.begin_again = Some(self.writers_begin());
+        Ok(session)
+    }
+
+    /// For a few statements that payments wait for.
+    pub async fn short_transaction(&self) -> Result<Session> {
         // SQLite has one writer at a time, and a queue here is fairer than its own polling.
         let pool = if self.is_postgres() {
             &self.general
         } else {
             &self.writers
         };
-        let mut session = self.begin_writing(pool).await?;
-        session.begin_again = Some(self.writers_begin());
-        Ok(session)
+        self.begin_writing(pool).await
     }
 
     /// Rolls back unless it is committed.

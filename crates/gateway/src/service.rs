@@ -238,6 +238,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
     } = engine;
     (books.check_audit_anchor())
         .map_err(|cause| SetupError::file(&config.audit_mark_file, cause))?;
+    books.own_spare().await?;
     let audited = books.audit("gateway", "started", &config.audited()).await;
     audited.map_err(|_| SetupError::Unaudited)?;
     let http = crate::http::client(read_roots(config)?.as_deref())?;
@@ -252,6 +253,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         (config.webhook.as_ref()).map(|hook| Webhooks::new(hook, screening_url, http.clone()));
     let webhooks = webhooks.transpose()?.map(Arc::new);
     let name = gateway_name(config.listen);
+    tasks.spawn(books.clone().tend_spare(name.clone(), config.spare_bytes()));
     if let Some(webhooks) = webhooks.clone() {
         books.heed_events(&name, crate::clock::now_ms()).await?;
         tasks.spawn(heed_events(books.clone(), name));

@@ -1,23 +1,29 @@
 //! Appending to the audit log's hash chain, and the file that says how far it has come.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, Write};
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use serde_json::{Map, Value, json};
 use trellis_ledger::Hash;
 
-use super::batcher::Batcher;
+use super::spared::Spared;
 use crate::clock::now_ms;
-use crate::database::{Database, Result, Session};
+use crate::database::{Database, Key, Result, Session};
 use crate::keys::Keys;
 use crate::model::AuditEntry;
 
 pub const ENTRIES_AT_ONCE: u64 = 2_000;
 pub const GATEWAY: &str = "gateway";
 pub const CUT_SHORT: &str = "found the log cut short";
+pub const ENTRY: Key = Key {
+    table: "audit",
+    column: "sequence",
+};
+const PUT_BACK: &str = "put back earlier entries";
 const REDACTION: &str = "redaction";
 
 pub fn unchained(actor: &str, action: &str, detail: &Value) -> AuditEntry {
@@ -34,10 +40,11 @@ pub fn unchained(actor: &str, action: &str, detail: &Value) -> AuditEntry {
 /// An entry that has been committed, by its sequence number and hash.
 pub type Anchor = (u64, Hash);
 
-pub struct AuditLog {
-    pub is_kept: AtomicBool,
-    pub chain: Arc<Chain>,
-    pub appends: Batcher<AuditEntry, ()>,
+/// What to do with new entries if the log lacks one that this gateway saw committed.
+#[derive(PartialEq)]
+pub enum IfCutShort {
+    GiveBack,
+    SaySo,
 }
 
 pub struct Chain {
@@ -46,41 +53,32 @@ pub struct Chain {
     anchor: PathBuf,
 }
 
-impl AuditLog {
-    pub fn new(database: &Database, keys: &Arc<Keys>, anchor: PathBuf, is_kept: bool) -> AuditLog {
-        let chain = Arc::new(Chain {
+impl Chain {
+    pub fn new(database: &Database, keys: &Arc<Keys>, anchor: PathBuf) -> Arc<Chain> {
+        Arc::new(Chain {
             database: database.clone(),
             keys: keys.clone(),
             anchor,
-        });
-        let append = async |chain: Arc<Chain>, entries: Vec<AuditEntry>| {
-            let replies = vec![(); entries.len()];
-            chain.append(entries).await.map(|()| replies)
-        };
-        AuditLog {
-            is_kept: is_kept.into(),
-            chain: chain.clone(),
-            appends: Batcher::new(move |entries| append(chain.clone(), entries)),
-        }
+        })
     }
-}
 
-impl Chain {
-    pub async fn append(&self, mut entries: Vec<AuditEntry>) -> Result<()> {
+    pub async fn append(
+        &self,
+        mut entries: Vec<AuditEntry>,
+        if_cut_short: IfCutShort,
+    ) -> Result<Option<Vec<AuditEntry>>> {
         let mut known = self.anchor().unwrap_or_default();
         // The lock is given up after each page, since a gateway that was idle may have many to follow.
         let (mut session, mut head) = loop {
             let mut session = self.database.transaction().await?;
-            let lock = session.either("SELECT 1 FROM pg_advisory_xact_lock(5526093)", "SELECT 1");
-            session.execute(lock, vec![]).await?;
-            let sql = "SELECT * FROM audit ORDER BY sequence DESC LIMIT 1";
-            let last: Option<AuditEntry> = session.first(sql, vec![]).await?;
-            let head = last.map_or(Anchor::default(), |entry| (entry.sequence, entry.hash));
+            let head = lock_end(&mut session).await?;
             let Some(anchor) = known.filter(|anchor| *anchor != head) else {
                 break (session, head);
             };
             known = self.follow(anchor, &page_after(&mut session, anchor.0).await?);
-            if known.is_none() {
+            if known.is_none() && if_cut_short == IfCutShort::GiveBack {
+                return Ok(Some(entries));
+            } else if known.is_none() {
                 tracing::error!(entry = anchor.0, "the audit log has lost entries");
                 let lost = json!({ "lost_entry": anchor.0 });
                 entries.insert(0, unchained(GATEWAY, CUT_SHORT, &lost));
@@ -91,14 +89,57 @@ impl Chain {
             session.commit().await?;
         };
         for entry in &mut entries {
-            entry.sequence = head.0 + 1;
-            entry.hash = self.hash(&head.1, entry);
-            head = (entry.sequence, entry.hash);
+            self.link(&mut head, entry);
         }
         session.insert("audit", &entries).await?;
-        session.commit().await?;
+        let spared = Vec::from_iter(entries.into_iter().map(Spared::Audit));
+        self.database.commit_with_spare(session, &spared).await?;
         self.set_anchor(head);
-        Ok(())
+        Ok(None)
+    }
+
+    /// Adds those of `entries` that the log lacks, and returns their new numbers. Each gets its old place and hash if the log
+    /// ends just before that. The others follow an entry that says so, with their old times.
+    pub async fn put_back(
+        &self,
+        session: &mut Session,
+        mut entries: Vec<AuditEntry>,
+    ) -> Result<Option<RangeInclusive<u64>>> {
+        if entries.is_empty() {
+            return Ok(None);
+        }
+        let mut head = lock_end(session).await?;
+        let (first, sequences) = (head.0 + 1, entries.iter().map(|it| it.sequence).collect());
+        let present: Vec<AuditEntry> = session.select(ENTRY, sequences).await?;
+        let present = HashSet::<_>::from_iter(present.iter().map(|it| it.hash));
+        entries.retain(|it| !present.contains(&it.hash));
+        entries.sort_by_key(|it| it.sequence);
+        let (mut placed, mut moved) = (Vec::new(), Vec::new());
+        for entry in entries {
+            if self.is_true(&head.1, &entry) {
+                head = (entry.sequence, entry.hash);
+                placed.push(entry);
+            } else {
+                moved.push(entry);
+            }
+        }
+        if !moved.is_empty() {
+            moved.insert(
+                0,
+                unchained(GATEWAY, PUT_BACK, &json!({ "entries": moved.len() })),
+            );
+        }
+        for entry in &mut moved {
+            self.link(&mut head, entry);
+        }
+        session.insert("audit", &[placed, moved].concat()).await?;
+        Ok(Some(first..=head.0).filter(|it| !it.is_empty()))
+    }
+
+    fn link(&self, head: &mut Anchor, entry: &mut AuditEntry) {
+        entry.sequence = head.0 + 1;
+        entry.hash = self.hash(&head.1, entry);
+        *head = (entry.sequence, entry.hash);
     }
 
     /// The last of `entries`, if there are any and they are an unbroken chain from `anchor`.
@@ -180,6 +221,19 @@ impl Chain {
             tracing::warn!(%error, "cannot write the audit log's anchor, so a loss of its end may go unnoticed");
         }
     }
+}
+
+/// The last entry. No other transaction adds one until this one ends.
+async fn lock_end(session: &mut Session) -> Result<Anchor> {
+    let lock = session.either("SELECT 1 FROM pg_advisory_xact_lock(5526093)", "SELECT 1");
+    session.execute(lock, vec![]).await?;
+    last_entry(session).await
+}
+
+pub async fn last_entry(session: &mut Session) -> Result<Anchor> {
+    let sql = "SELECT * FROM audit ORDER BY sequence DESC LIMIT 1";
+    let last: Option<AuditEntry> = session.first(sql, vec![]).await?;
+    Ok(last.map_or(Anchor::default(), |entry| (entry.sequence, entry.hash)))
 }
 
 pub async fn has(session: &mut Session, (sequence, hash): Anchor) -> Result<bool> {

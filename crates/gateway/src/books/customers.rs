@@ -8,7 +8,8 @@ use trellis_client::api::Address;
 use trellis_ledger::Hash;
 
 use super::contact::Contact;
-use super::details::{self, DetailsRow};
+use super::details;
+use super::details_row::DetailsRow;
 use super::kept::{Kept, Texts};
 use super::{Books, tables};
 use crate::clock::now_ms;

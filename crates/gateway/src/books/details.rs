@@ -1,22 +1,20 @@
 //! Personal details. They are written before the record that has their hash is sent, and decide nothing. A restore can lose
-//! them, and an erasure deletes them.
+//! those that no spare copy has, and an erasure deletes them.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-use serde::Serialize;
 use serde_json::json;
-use trellis_books::records::details_hash;
 use trellis_books::rows::{Customer, Phone};
 use trellis_books::{Table, Text};
 use trellis_ledger::Hash;
 
 use super::batcher::Batcher;
 use super::contact::Contact;
+use super::details_row::{DetailsRow, ErasedRow};
 use super::kept::{Kept, Texts};
+use super::spared::Spared;
 use crate::database::{Cell, Columns, Database, Key, Result, Session};
 use crate::error::Reply;
-use crate::ivms101::Person;
-use crate::model::Particulars;
 
 pub(super) const DETAILS_ID: Key = Key {
     table: "personal_details",
@@ -26,7 +24,7 @@ const DETAILS_PHONE: Key = Key {
     column: "phone",
     ..DETAILS_ID
 };
-const ERASED_ID: Key = Key {
+pub(super) const ERASED_ID: Key = Key {
     table: "erased_details",
     ..DETAILS_ID
 };
@@ -35,56 +33,6 @@ const LOST_CUSTOMER: Key = Key {
     column: "customer",
 };
 const COLUMNS: &str = "SELECT id, customer, ledger, salt, details, phone, beneficiary";
-
-#[derive(Serialize, sqlx::FromRow)]
-pub struct DetailsRow {
-    #[sqlx(try_from = "Cell")]
-    pub id: Hash,
-    /// Whom an erasure must name.
-    customer: String,
-    /// Or else this one. It is only written.
-    #[serde(skip)]
-    #[sqlx(skip)]
-    pub(super) other_customer: Option<String>,
-    /// How far the books had come when these details were read. A later erasure covers them.
-    #[sqlx(try_from = "Cell")]
-    ledger: u64,
-    #[sqlx(try_from = "Cell")]
-    pub(super) salt: Hash,
-    pub(super) details: String,
-    /// That of a [`Contact`].
-    pub phone: Option<String>,
-    /// Who the payee's firm said that a remittance's payee is. It came after the record, whose hash does not cover it.
-    #[serde(skip)]
-    pub(super) beneficiary: Option<String>,
-}
-
-impl DetailsRow {
-    pub fn new(customer: &Text, salt: Hash, details: String, ledger: u64) -> DetailsRow {
-        DetailsRow {
-            id: details_hash(&salt, &details),
-            customer: customer.to_string(),
-            other_customer: None,
-            ledger,
-            salt,
-            details,
-            phone: None,
-            beneficiary: None,
-        }
-    }
-
-    /// Whoever can write to the database can make details go missing, but cannot change them.
-    fn is_true(&self) -> bool {
-        details_hash(&self.salt, &self.details) == self.id
-    }
-
-    fn with_beneficiary(&self) -> Option<String> {
-        let payee: Person = serde_json::from_str(self.beneficiary.as_ref()?).ok()?;
-        let mut particulars: Particulars = serde_json::from_str(&self.details).ok()?;
-        (particulars.ivms101.as_mut()?.beneficiary).get_or_insert(payee.into());
-        Some(particulars.encode())
-    }
-}
 
 pub struct Details {
     writes: Batcher<DetailsRow, Hash>,
@@ -95,9 +43,9 @@ impl Details {
     pub fn new(database: &Database) -> Details {
         let write = async |database: Database, rows: Vec<DetailsRow>| {
             let hashes = Vec::from_iter(rows.iter().map(|row| row.id));
-            let mut session = database.write().await?;
-            insert(&mut session, &rows).await?;
-            session.commit().await?;
+            let mut session = database.short_transaction().await?;
+            let spared = insert(&mut session, rows).await?;
+            database.commit_with_spare(session, &spared).await?;
             Ok(hashes)
         };
         let read = async |database: Database, hashes: Vec<Hash>| {
@@ -120,12 +68,15 @@ impl Details {
     }
 }
 
-/// Passes over those that are there already. A trigger keeps out those that an erasure covers.
-pub(super) async fn insert(session: &mut Session, rows: &[DetailsRow]) -> Result<()> {
-    let (mut rows, mut columns) = (Vec::from_iter(rows), Columns::default());
+/// Passes over those that are there already. A trigger keeps out those that an erasure covers. Returns the others.
+pub(super) async fn insert(
+    session: &mut Session,
+    mut rows: Vec<DetailsRow>,
+) -> Result<Vec<Spared>> {
+    let mut columns = Columns::default();
     // Twins that write the same rows in two orders would wait for each other.
     rows.sort_by_key(|it| it.id);
-    for it in rows {
+    for it in &rows {
         columns
             .row()
             .text("id", it.id)
@@ -138,24 +89,66 @@ pub(super) async fn insert(session: &mut Session, rows: &[DetailsRow]) -> Result
     }
     session
         .upsert_columns(DETAILS_ID.table, columns, "ON CONFLICT DO NOTHING")
-        .await
+        .await?;
+    let kept = kept_of(session, rows.iter().map(|it| it.id).collect()).await?;
+    rows.retain(|it| kept.contains(&it.id));
+    Ok(rows.into_iter().map(Spared::Details).collect())
+}
+
+/// A twin may have noted them as lost by now.
+pub(super) async fn put_back(session: &mut Session, rows: Vec<DetailsRow>) -> Result<()> {
+    let customers = Vec::from_iter(rows.iter().map(|it| it.customer.clone()));
+    insert(session, rows).await?;
+    let is_back = format!(
+        "AND EXISTS (SELECT 1 FROM personal_details WHERE id = lost_details.id AND {})",
+        Contact::KNOWS_BOTH
+    );
+    let found = session.query_by::<()>("DELETE", LOST_CUSTOMER, customers, &is_back);
+    found.await.map(drop)
+}
+
+/// Adds to remittances' details what the payees' firms have said of the payees.
+pub(super) async fn describe(
+    session: &mut Session,
+    payees: &[(Hash, String)],
+) -> Result<Vec<Spared>> {
+    let rows = payees
+        .iter()
+        .map(|(id, payee)| json!({ "id": id, "beneficiary": payee }));
+    let columns = ["id", "customer", "other_customer", "beneficiary"]
+        .map(|it| format!("personal_details.{it} AS {it}"));
+    let sql = format!(
+        "UPDATE personal_details SET beneficiary = given.beneficiary FROM given WHERE personal_details.id = given.id RETURNING {}",
+        columns.join(", ")
+    );
+    let described = session
+        .query_given(DETAILS_ID.table, &Vec::from_iter(rows), &sql, vec![])
+        .await?;
+    Ok(described.into_iter().map(Spared::Beneficiary).collect())
+}
+
+/// Those of `hashes` that have a row.
+pub(super) async fn kept_of(session: &mut Session, hashes: Vec<Hash>) -> Result<HashSet<Hash>> {
+    #[derive(sqlx::FromRow)]
+    struct Found {
+        #[sqlx(try_from = "Cell")]
+        id: Hash,
+    }
+    let found: Vec<Found> = session
+        .query_by("SELECT id", DETAILS_ID, hashes, "")
+        .await?;
+    Ok(found.into_iter().map(|it| it.id).collect())
 }
 
 pub async fn find(session: &mut Session, mut hashes: Vec<Hash>) -> Result<Texts> {
-    #[derive(sqlx::FromRow)]
-    struct Erased {
-        #[sqlx(try_from = "Cell")]
-        id: Hash,
-        rest: Option<String>,
-    }
     let rows = find_rows(session, hashes.clone()).await?.into_iter();
     let mut found = HashMap::from_iter(rows.map(|row| (row.id, Kept::Present(row.details))));
     hashes.retain(|it| !found.contains_key(it));
-    let erased: Vec<Erased> = session.select(ERASED_ID, hashes).await?;
+    let erased: Vec<ErasedRow> = session.select(ERASED_ID, hashes).await?;
     found.extend(
         erased
             .into_iter()
-            .map(|Erased { id, rest }| (id, Kept::Erased { rest })),
+            .map(|ErasedRow { id, rest, .. }| (id, Kept::Erased { rest })),
     );
     Ok(Texts(found))
 }

@@ -159,7 +159,7 @@ impl Books {
 
     pub(crate) async fn end_rebuild(&self) -> Result<()> {
         let mut session = self.database.transaction().await?.unhurried();
-        super::erasures::forget_those_of_lost_ledgers(&mut session).await?;
+        super::erasures::forget_those_of_lost_ledgers(&mut session, self.database.spare()).await?;
         let sql = "DELETE FROM former_rows WHERE source <> 'lost_addresses'";
         session.execute(sql, vec![]).await?;
         session.commit().await

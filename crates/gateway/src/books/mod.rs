@@ -9,6 +9,7 @@ mod admission;
 mod alarms;
 mod audit;
 mod audit_chain;
+mod audit_log;
 mod backlog;
 mod batcher;
 mod contact;
@@ -16,7 +17,9 @@ mod customer_list;
 mod customers;
 mod deposits;
 mod details;
+mod details_row;
 mod entries;
+mod erasure_rows;
 mod erasures;
 mod flights;
 mod former;
@@ -37,6 +40,7 @@ mod payments;
 mod payouts;
 mod posting;
 mod progress;
+mod putting_back;
 mod readmission;
 mod rebuilding;
 mod references;
@@ -49,6 +53,7 @@ mod rows;
 mod saving;
 mod search;
 mod sent;
+mod spared;
 mod statement;
 pub mod tables;
 #[cfg(test)]
@@ -68,11 +73,11 @@ use trellis_ledger::{Genesis, Hash, PublicKey};
 pub use self::admission::{admit, setup_transaction};
 pub use self::audit::phrases::phrase_of;
 pub use self::audit::search::AuditFilter;
-use self::audit_chain::AuditLog;
+use self::audit_log::AuditLog;
 pub use self::contact::Contact;
 pub use self::customers::{Known, show_customer};
 use self::details::Details;
-pub use self::details::DetailsRow;
+pub use self::details_row::DetailsRow;
 pub use self::former::Lost;
 pub use self::incoming::{IncomingFilter, IncomingPage, REMARKS};
 pub use self::intents::{HoldFilter, HoldPage, RequestToPayFilter, RequestToPayPage};
@@ -85,6 +90,7 @@ pub use self::news::Happenings;
 pub use self::opening::{Opening, Owner};
 pub use self::owed_blocks::copy_owed_blocks;
 pub use self::payments::{kind_of, payee_in};
+use self::putting_back::PuttingBack;
 pub use self::refusals::{RefusalFilter, RefusalPage};
 pub use self::remittances::{
     Asker, Described, Disclosure, Draw, Inquiries, Inquiry, Offered, Offers, Price, Ration, Recall,
@@ -119,6 +125,8 @@ pub struct Books {
     lookups: Lookups,
     details: Details,
     audit_log: AuditLog,
+    putting_back: PuttingBack,
+    erasure_finished: tokio::sync::Notify,
     /// One posting at a time uses it.
     sieve: tokio::sync::Mutex<Option<Sieve>>,
 }

@@ -9,12 +9,14 @@ use trellis_ledger::{Genesis, Hash};
 
 use super::Books;
 use super::admission::admit;
-use super::audit_chain::AuditLog;
+use super::audit_chain::Chain;
+use super::audit_log::AuditLog;
 use super::details::Details;
 use super::loading::read_head;
 use super::looking::Lookups;
 use super::memory::{Progress, Proven, Trust};
 use super::network::{read_proven, save_assets};
+use super::putting_back::PuttingBack;
 use super::saving::Saver;
 use super::tables::{decode, encode};
 use super::working::WorkingSet;
@@ -30,6 +32,15 @@ pub struct Owner {
     pub seeds: Seeds,
     pub audit_mark_file: std::path::PathBuf,
     pub has_compliance: bool,
+}
+
+impl Owner {
+    /// Its name keeps it from other books that may use the same folder.
+    fn spare_file(&self) -> std::path::PathBuf {
+        let whose = trellis_ledger::encode(&(self.network, &self.firm));
+        let name = self.seeds.first().id("books", "spare copy", &whose);
+        (self.audit_mark_file.with_file_name("spare")).join(name + ".sqlite")
+    }
 }
 
 /// Where new books begin.
@@ -77,7 +88,7 @@ impl Books {
         if !database.is_salvage() {
             admit_or_found(&database, &owner, opening).await?;
         }
-        let database = database.guarded();
+        let database = database.guarded().with_spare(owner.spare_file());
         let mut session = database.read().await?;
         let sql = "SELECT firm, gateway_key, genesis FROM network";
         let (firm, key, genesis): (String, String, String) = session.one(sql, vec![]).await?;
@@ -95,7 +106,12 @@ impl Books {
         let (trust, rulebook) = read_proven(&mut session).await?;
         let working = Arc::new(WorkingSet::new(&database, head.clone()));
         let progress = Arc::new(Progress::new(head.clone()));
+        let putting_back = PuttingBack {
+            database: database.clone(),
+            chain: Chain::new(&database, &keys, owner.audit_mark_file),
+        };
         let saver = Saver {
+            putting_back: putting_back.clone(),
             database: database.clone(),
             firm: firm.clone(),
             working: working.clone(),
@@ -104,12 +120,9 @@ impl Books {
         Ok(Books {
             firm,
             address: head.address,
-            audit_log: AuditLog::new(
-                &database,
-                &keys,
-                owner.audit_mark_file,
-                owner.has_compliance,
-            ),
+            audit_log: AuditLog::new(putting_back.clone(), owner.has_compliance),
+            putting_back,
+            erasure_finished: Default::default(),
             details: Details::new(&database),
             keys,
             seeds: owner.seeds,

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use trellis_books::rows::Head;
 
 use super::memory::Progress;
+use super::putting_back::PuttingBack;
 use super::tables::{decode, encode};
 use super::working::{Unsaved, WorkingSet};
 use super::{history, tables};
@@ -24,6 +25,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 pub struct Saver {
     pub database: Database,
+    pub putting_back: PuttingBack,
     pub firm: String,
     pub working: Arc<WorkingSet>,
     pub progress: Arc<Progress>,
@@ -60,7 +62,7 @@ impl Saver {
     /// Returns how far the database has come, unless memory has had to start again.
     async fn save(&self) -> Result<Option<(u64, Arc<Head>)>> {
         let saved = self.working.lag().saved;
-        let mut session = self.database.transaction().await?;
+        let mut session = self.putting_back.begin().await?;
         let head = lock_head(&mut session).await?;
         let taken = self.working.change(|state| {
             let step = state.meet(saved, &head)?;
@@ -92,7 +94,7 @@ impl Saver {
             trust,
             ..
         } = &**unsaved;
-        super::erasures::begin(session, &posted.erased).await?;
+        super::erasures::begin(session, self.database.spare(), &posted.erased).await?;
         write_rows(session, unsaved.clone()).await?;
         super::addresses::close_blocks(session, &changes.addresses).await?;
         tables::follow(session, changes).await?;

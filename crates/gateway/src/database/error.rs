@@ -17,6 +17,8 @@ const FILE_HINT: &str = "; stop the gateway, delete the files beside it whose na
 /// What `books_must_be_admitted` raises, a missing table, and a missing function.
 const UNADMITTED_SQLSTATES: [&str; 3] = ["55T01", "42P01", "42883"];
 const SQLITE_CORRUPT: &str = "11";
+const SQLITE_NOT_A_DATABASE: &str = "26";
+const SQLITE_CORRUPT_INDEX: &str = "779";
 
 #[derive(Debug, thiserror::Error)]
 pub enum DatabaseError {
@@ -42,6 +44,8 @@ pub enum DatabaseError {
     NotWhole(String),
     #[error("the SQLite file does not hold whole books: {0}{FILE_HINT}")]
     DamagedFile(String),
+    #[error("cannot use the spare copy {0}; the gateway must be able to write to that folder")]
+    Spare(String),
 }
 
 fn hint(error: &sqlx::Error) -> &'static str {
@@ -84,6 +88,19 @@ impl DatabaseError {
         self.has_code(&UNADMITTED_SQLSTATES)
     }
 
+    pub(super) fn is_damage(&self) -> bool {
+        self.has_code(&[SQLITE_CORRUPT, SQLITE_CORRUPT_INDEX, SQLITE_NOT_A_DATABASE])
+            || matches!(self, Self::Driver(sqlx::Error::ColumnDecode { .. }))
+    }
+
+    /// Without the remedies that are for the books.
+    pub(super) fn cause(&self) -> String {
+        match self {
+            Self::Driver(error) => error.to_string(),
+            other => other.to_string(),
+        }
+    }
+
     pub(super) fn is_too_many_connections(&self) -> bool {
         self.has_code(&["53300"])
     }
@@ -113,6 +130,7 @@ impl DatabaseError {
             | Self::Silent
             | Self::ReadOnly
             | Self::NotWhole(_)
+            | Self::Spare(_)
             | Self::Behind => true,
             _ => false,
         }

@@ -378,6 +378,15 @@ impl Session {
         Ok(())
     }
 
+    /// Commits, empties SQLite's log, and begins again. Returns false if a reader still needs the log. Writers wait meanwhile, so
+    /// it soon gives up.
+    pub(super) async fn empty_log(&mut self) -> Result<bool> {
+        self.execute("COMMIT; PRAGMA busy_timeout = 100", vec![])
+            .await?;
+        let sql = "PRAGMA wal_checkpoint(TRUNCATE); PRAGMA busy_timeout = 5000; BEGIN";
+        Ok(self.one::<(i64,)>(sql, vec![]).await? == (0,))
+    }
+
     /// A pooler would not keep a prepared statement from one transaction to the next.
     fn keeps_statements(&self) -> bool {
         self.either(false, true)

@@ -23,6 +23,10 @@ const TABLES: &[(i64, &str)] = &[
     (1080, "owed_blocks"),
     (1090, "webhook_senders"),
     (1095, "erased_details"),
+    (
+        1120,
+        "spare_receipts spare_marks spares owed_replays erasure_times",
+    ),
 ];
 /// SQLite has these in files of their own.
 const BESIDE_SQLITE: [&str; 2] = ["promise", "owed_blocks"];

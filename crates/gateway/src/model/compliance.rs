@@ -220,7 +220,7 @@ impl RefundRequest {
     }
 }
 
-#[derive(Clone, Debug, Serialize, ToSchema, sqlx::FromRow)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema, sqlx::FromRow)]
 pub struct AuditEntry {
     /// Counts from 1, with no gaps.
     #[sqlx(try_from = "crate::database::Cell")]

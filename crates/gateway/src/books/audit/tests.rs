@@ -1,7 +1,8 @@
 //! The audit log against someone who can write to the database, but lacks the seed.
 
 use super::*;
-use crate::books::audit_chain::AuditLog;
+use crate::books::audit_chain::Chain;
+use crate::books::audit_log::AuditLog;
 use crate::test_network::{NORTH, Network};
 
 struct Fixture {
@@ -28,7 +29,8 @@ impl Fixture {
     /// As the gateway called `gateway`, which has an anchor of its own.
     async fn log(&mut self, gateway: &str, action: &str) {
         let anchor = self.folder.path().join(gateway);
-        self.books.audit_log = AuditLog::new(&self.books.database, self.books.keys(), anchor, true);
+        self.books.putting_back.chain = Chain::new(&self.books.database, self.books.keys(), anchor);
+        self.books.audit_log = AuditLog::new(self.books.putting_back.clone(), true);
         let written = self.books.audit(gateway, action, &serde_json::Value::Null);
         written.await.unwrap();
     }

@@ -38,8 +38,7 @@ pub async fn erase(session: &mut Session, erased: &[(Text, u64)]) -> Result<()> 
             .execute(&format!("DELETE FROM {BEFORE}"), params())
             .await?;
         let own_rests = format!(
-            "UPDATE {ERASED} SET customer = NULL, rest = NULL WHERE customer = $1
-             AND NOT EXISTS (SELECT 1 FROM finished_erasures AS done WHERE done.customer = $1 AND done.ledger = $2)"
+            "UPDATE {ERASED} SET customer = NULL, rest = NULL WHERE customer = $1 AND ledger < $2"
         );
         session.execute(&own_rests, params()).await?;
     }
@@ -55,20 +54,21 @@ pub async fn note_earlier_erasures(session: &mut Session) -> Result<()> {
 
 /// What other customers keep of their remittances with this one.
 async fn other_sides(session: &mut Session, params: Vec<Param>) -> Result<Vec<Value>> {
-    let sql = "SELECT id, customer, details, (
+    let sql = "SELECT id, customer, ledger, details, (
             SELECT kind FROM posted_entries AS entry WHERE entry.customer = kept.customer AND entry.ledger >= kept.ledger
             AND entry.details = kept.id ORDER BY entry.ledger LIMIT 1)
         FROM personal_details AS kept WHERE other_customer = $1 AND customer <> $1 AND ledger < $2";
-    let rest = |(id, customer, details, kind): (String, String, String, Option<String>)| {
-        let mut rest: Particulars = serde_json::from_str(&details).ok()?;
-        let parties = rest.ivms101.as_mut()?;
-        if kind?.ends_with("_received") {
-            (parties.originator, rest.details) = Default::default();
-        } else {
-            (parties.beneficiary, rest.to) = Default::default();
-        }
-        Some(json!({ "id": id, "customer": customer, "rest": rest.encode() }))
-    };
+    let rest =
+        |(id, customer, ledger, details, kind): (String, String, i64, String, Option<String>)| {
+            let mut rest: Particulars = serde_json::from_str(&details).ok()?;
+            let parties = rest.ivms101.as_mut()?;
+            if kind?.ends_with("_received") {
+                (parties.originator, rest.details) = Default::default();
+            } else {
+                (parties.beneficiary, rest.to) = Default::default();
+            }
+            Some(json!({ "id": id, "customer": customer, "ledger": ledger, "rest": rest.encode() }))
+        };
     let rows = session.query(sql, params).await?;
     Ok(rows.into_iter().filter_map(rest).collect())
 }

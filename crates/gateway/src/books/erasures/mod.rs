@@ -5,6 +5,8 @@
 mod deleting;
 mod old_webhooks;
 mod redaction;
+mod scrubbing;
+mod spares;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -20,7 +22,9 @@ pub use self::deleting::{erase, note_earlier_erasures};
 use self::redaction::{Subject, review_of};
 use super::audit_chain::page_after;
 use super::customers::saved_contact;
-use super::{Books, tables};
+use super::loading::read_head;
+use super::{Books, erasure_rows, tables};
+use crate::database::spare::Spare;
 use crate::database::{Cell, Result, Session};
 
 const POLL: Duration = Duration::from_secs(1);
@@ -43,17 +47,18 @@ struct Unfinished {
 }
 
 /// Call it while the customers' details are still there.
-pub async fn begin(session: &mut Session, erased: &[(Text, u64)]) -> Result<()> {
+pub async fn begin(session: &mut Session, spare: &Spare, erased: &[(Text, u64)]) -> Result<()> {
     let mut rows = Vec::new();
     for (customer, ledger) in erased {
         let name = saved_contact(session, customer.as_str()).await?.name;
+        let last = erasure_rows::last_to_redact(session, spare, customer.as_str(), *ledger).await?;
         rows.push(
-            json!({ "customer": customer, "ledger": ledger, "names": name.unwrap_or_default() }),
+            json!({ "customer": customer, "ledger": ledger, "last_entry": last, "names": name.unwrap_or_default() }),
         );
     }
     let sql = "INSERT INTO erasures SELECT customer, ledger,
-        COALESCE((SELECT string_agg(phone, ' ') FROM personal_details AS kept WHERE kept.customer = given.customer), ''),
-        0, (SELECT COALESCE(MAX(sequence), 0) FROM audit), names FROM given
+        COALESCE((SELECT string_agg(phone, ' ') FROM personal_details AS kept WHERE kept.customer = given.customer AND kept.ledger < given.ledger), ''),
+        0, last_entry, names FROM given
         WHERE NOT EXISTS (SELECT 1 FROM finished_erasures AS done WHERE done.customer = given.customer AND done.ledger = given.ledger)
         ON CONFLICT DO NOTHING";
     session.execute_given("erasures", &rows, sql).await
@@ -61,7 +66,10 @@ pub async fn begin(session: &mut Session, erased: &[(Text, u64)]) -> Result<()> 
 
 /// For books that have been rebuilt. A restarted network uses the numbers of its lost ledgers again, perhaps for a new erasure.
 /// That must cover the details that were written in them. And nobody can erase a customer who existed only there.
-pub async fn forget_those_of_lost_ledgers(session: &mut Session) -> Result<()> {
+pub async fn forget_those_of_lost_ledgers(session: &mut Session, spare: &Spare) -> Result<()> {
+    spare
+        .forget_erasures_after(read_head(session).await?.last.sequence)
+        .await?;
     let last = "(SELECT ledger FROM posted_head)";
     let sql = format!(
         "DELETE FROM finished_erasures WHERE ledger > {last};
@@ -78,7 +86,7 @@ impl Books {
         let sql = "SELECT 1 FROM erasures WHERE customer = $1";
         let mut session = self.database.read().await?;
         let found = session.first::<()>(sql, vec![customer.as_str().into()]);
-        Ok(found.await?.is_some())
+        Ok(found.await?.is_some() || self.is_in_a_spare(&mut session, customer).await?)
     }
 
     pub(crate) async fn finish_erasures(self: Arc<Self>) -> Infallible {
@@ -102,8 +110,7 @@ impl Books {
             return Ok(false);
         }
         let mut session = self.database.transaction().await?.without_haste().await?;
-        let lock = session.either("SELECT 1 FROM pg_advisory_xact_lock(5526094)", "SELECT 1");
-        session.execute(lock, vec![]).await?;
+        erasure_rows::lock(&mut session).await?;
         let mut unfinished: Vec<Unfinished> = session.query(all, vec![]).await?;
         self.redact_page(&mut session, &mut unfinished).await?;
         for it in &unfinished {
@@ -118,6 +125,7 @@ impl Books {
         }
         session.commit().await?;
         if has_finished_any {
+            self.erasure_finished.notify_one();
             self.database.scrub().await?;
         }
         Ok(true)

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use serde_json::json;
 use trellis_ledger::Hash;
 
-use super::offers::describe;
 use crate::books::Books;
 use crate::books::batcher::Batcher;
+use crate::books::details::describe;
 use crate::error::Reply;
 use crate::ivms101::Person;
 
@@ -19,7 +19,9 @@ pub struct Described {
 impl Described {
     pub fn new(books: &Arc<Books>) -> Described {
         let write = async |books: Arc<Books>, payees: Vec<(Hash, String)>| {
-            describe(&mut books.database.write().await?, &payees).await?;
+            let mut session = books.database.short_transaction().await?;
+            let spared = describe(&mut session, &payees).await?;
+            books.database.commit_with_spare(session, &spared).await?;
             Ok(vec![(); payees.len()])
         };
         let read = async |books: Arc<Books>, transfers: Vec<Hash>| {

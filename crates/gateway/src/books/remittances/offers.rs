@@ -3,15 +3,16 @@
 use std::collections::HashSet;
 
 use serde::Serialize;
-use serde_json::json;
 use trellis_books::records::Received;
 use trellis_books::{Id, Text};
 use trellis_ledger::Hash;
 
 use crate::books::batcher::Batcher;
-use crate::books::details::{self, DETAILS_ID, DetailsRow};
+use crate::books::details::{self, DETAILS_ID};
+use crate::books::details_row::DetailsRow;
+use crate::books::spared::{OfferGroup, Spared};
 use crate::books::{Books, read_head, tables};
-use crate::database::{Database, Key, Result, Session};
+use crate::database::{Database, Key, Result};
 use crate::error::Reply;
 use crate::model::Particulars;
 
@@ -51,15 +52,14 @@ impl Offers {
                 .map(|(row, reference, _)| (row.id, *reference))
                 .collect();
             let expires_ms = offers.iter().map(|(.., ms)| *ms).max().unwrap_or_default();
-            let group = json!({ "id": Id(rand::random()), "expires_ms": expires_ms, "body": tables::encode(&listed) });
-            let (mut session, rows) = (
-                database.transaction().await?,
-                Vec::from_iter(offers.into_iter().map(|it| it.0)),
-            );
-            details::insert(&mut session, &rows).await?;
-            session.insert(OFFER.table, &[group]).await?;
-            session.commit().await?;
-            Ok(vec![(); rows.len()])
+            let group = OfferGroup::new(expires_ms, tables::encode(&listed));
+            let rows = offers.into_iter().map(|it| it.0).collect();
+            let mut session = database.transaction().await?;
+            let mut spared = details::insert(&mut session, rows).await?;
+            session.insert(OFFER.table, &[&group]).await?;
+            spared.push(Spared::Offers(group));
+            database.commit_with_spare(session, &spared).await?;
+            Ok(vec![(); listed.len()])
         };
         let database = books.database.clone();
         Offers(Batcher::new(move |offers| write(database.clone(), offers)))
@@ -79,16 +79,6 @@ impl Offers {
         self.0.ask((row, offered.reference, expires_ms)).await?;
         Ok(hash)
     }
-}
-
-pub(super) async fn describe(session: &mut Session, payees: &[(Hash, String)]) -> Result<()> {
-    let rows = payees
-        .iter()
-        .map(|(id, payee)| json!({ "id": id, "beneficiary": payee }));
-    let sql = "UPDATE personal_details SET beneficiary = given.beneficiary FROM given WHERE personal_details.id = given.id";
-    session
-        .execute_given(DETAILS_ID.table, &Vec::from_iter(rows), sql)
-        .await
 }
 
 impl Books {

@@ -10,10 +10,11 @@ use trellis_books::rows::{Answered, Counterparty};
 use trellis_books::{Id, Posted, Text};
 use trellis_ledger::Hash;
 
-use super::offers::{Offered, describe};
+use super::offers::Offered;
 use super::refunds::read_id;
 use crate::books::customers::saved_contact;
-use crate::books::details::{self, DetailsRow};
+use crate::books::details;
+use crate::books::details_row::DetailsRow;
 use crate::books::{Books, tables};
 use crate::clock::now_ms;
 use crate::database::{Cell, Key, Result, Session};
@@ -293,10 +294,10 @@ impl Books {
                 put_off.push(lost);
             }
         }
-        details::insert(&mut session, &rows).await?;
-        describe(&mut session, &payees).await?;
+        let mut spared = details::insert(&mut session, rows).await?;
+        spared.extend(details::describe(&mut session, &payees).await?);
         session.insert(RECALL.table, &put_off).await?;
-        session.commit().await
+        self.database.commit_with_spare(session, &spared).await
     }
 
     async fn descriptions(&self, session: &mut Session, lost: &Lost) -> Result<Vec<Person>> {

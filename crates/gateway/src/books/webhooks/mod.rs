@@ -7,6 +7,7 @@
 
 mod bodies;
 mod cursor;
+mod owed_replays;
 mod queue;
 mod replay;
 mod senders;

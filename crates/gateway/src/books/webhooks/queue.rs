@@ -6,7 +6,7 @@ use std::sync::Arc;
 use trellis_books::rows::Events;
 
 use super::cursor::{lock_cursor, read_mark, write_cursor};
-use super::{ROWS_AT_ONCE, RUN, Run};
+use super::{ROWS_AT_ONCE, RUN, Run, owed_replays};
 use crate::books::news::News;
 use crate::books::tables::decode;
 use crate::books::{Books, read_head};
@@ -72,7 +72,7 @@ impl Books {
                 .enqueue(&mut session, cursor, room, &unsaved, (now_ms, until_ms))
                 .await?;
             leased.extend(new.runs);
-            has_more |= new.has_more;
+            has_more |= new.has_more || owed_replays::make_due(&mut session, now_ms).await?;
         }
         session.commit().await?;
         Ok(Leased {

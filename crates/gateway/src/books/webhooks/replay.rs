@@ -115,7 +115,8 @@ impl Books {
             session
                 .execute_given(RUN.table, &Vec::from_iter(due), sql)
                 .await?;
-            session.commit().await?;
+            let spared = Vec::from_iter(runs.iter().map(Run::as_replayed));
+            self.database.commit_with_spare(session, &spared).await?;
             count += runs.iter().map(|it| u64::from(it.events)).sum::<u64>();
             if cursor.is_none() {
                 return Ok(Replayed { count });

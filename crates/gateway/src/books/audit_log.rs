@@ -1,0 +1,33 @@
+//! The queue of entries for the audit log.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use super::audit_chain::{Chain, IfCutShort};
+use super::batcher::Batcher;
+use super::putting_back::PuttingBack;
+use crate::model::AuditEntry;
+
+pub struct AuditLog {
+    pub is_kept: AtomicBool,
+    pub chain: Arc<Chain>,
+    pub appends: Batcher<AuditEntry, ()>,
+}
+
+impl AuditLog {
+    pub fn new(putting_back: PuttingBack, is_kept: bool) -> AuditLog {
+        let append = async |putting_back: PuttingBack, entries: Vec<AuditEntry>| {
+            let (chain, replies) = (&putting_back.chain, vec![(); entries.len()]);
+            if let Some(entries) = chain.append(entries, IfCutShort::GiveBack).await? {
+                putting_back.finish().await?;
+                chain.append(entries, IfCutShort::SaySo).await?;
+            }
+            Ok(replies)
+        };
+        AuditLog {
+            is_kept: is_kept.into(),
+            chain: putting_back.chain.clone(),
+            appends: Batcher::new(move |entries| append(putting_back.clone(), entries)),
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Carrying out erasures in the spare copy. Once one is finished in the database, the copy takes over what that has left.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use trellis_ledger::Hash;
+
+use crate::books::audit_chain::{Chain, ENTRY, last_entry};
+use crate::books::details::{self, ERASED_ID};
+use crate::books::details_row::ErasedRow;
+use crate::books::putting_back::{PuttingBack, marks};
+use crate::books::spared::{self, Spared};
+use crate::database::spare::{Batch, Scrubbed};
+use crate::database::{Database, DatabaseError, Result, Session};
+use crate::model::AuditEntry;
+
+const BATCHES_AT_ONCE: u64 = 256;
+
+pub async fn count_finished(session: &mut Session) -> Result<u64> {
+    let sql = "SELECT COUNT(*) FROM finished_erasures";
+    Ok(session.one::<(i64,)>(sql, vec![]).await?.0.unsigned_abs())
+}
+
+/// Reads all of the copy, unless it has missed no erasure. Returns how many the database had finished.
+pub async fn scrub(putting_back: &PuttingBack) -> Result<u64> {
+    let (database, spare) = (&putting_back.database, putting_back.database.spare());
+    let done = spare.scrubbed().await?.into_iter();
+    let done = HashSet::<_>::from_iter(done.map(|it| (it.customer, it.ledger as i64)));
+    let mut session = database.read().await?;
+    let sql = "SELECT customer, ledger FROM finished_erasures";
+    let mut missed: Vec<(String, i64)> = session.query(sql, vec![]).await?;
+    let (finished, (entry, hash)) = (missed.len() as u64, last_entry(&mut session).await?);
+    drop(session);
+    missed.retain(|it| !done.contains(it));
+    if missed.is_empty() {
+        return Ok(finished);
+    }
+    // It waits for the batches that are being written.
+    spare.own().await?;
+    let last = spare.ends().await?.iter().map(|it| it.place).max();
+    putting_back.finish().await?;
+    let pass = Pass {
+        database,
+        chain: &putting_back.chain,
+        customers: missed.iter().map(|it| it.0.clone()).collect(),
+        finished,
+    };
+    let mut after = 0;
+    loop {
+        let page = spare
+            .between(after, last.unwrap_or_default(), BATCHES_AT_ONCE)
+            .await?;
+        let Some(end) = page.last() else { break };
+        after = end.place;
+        pass.go_through(&page).await?;
+    }
+    let scrubbed = missed.into_iter().map(|(customer, ledger)| Scrubbed {
+        customer,
+        ledger: ledger.unsigned_abs(),
+        entry,
+        hash,
+    });
+    match spare.note_scrubbed(&Vec::from_iter(scrubbed)).await? {
+        true => Ok(finished),
+        false => Err(DatabaseError::Silent),
+    }
+}
+
+struct Pass<'a> {
+    database: &'a Database,
+    chain: &'a Chain,
+    customers: HashSet<String>,
+    finished: u64,
+}
+
+/// What the database has of some items.
+struct Left {
+    kept: HashSet<Hash>,
+    erased: HashMap<Hash, ErasedRow>,
+    entries: HashMap<Hash, AuditEntry>,
+}
+
+impl Pass<'_> {
+    async fn go_through(&self, page: &[Batch]) -> Result<()> {
+        let spare = self.database.spare();
+        let texts = spare.texts(page).await?;
+        let parsed = Vec::from_iter(
+            texts
+                .iter()
+                .map(|it| spared::parse(&it.1).unwrap_or_default()),
+        );
+        let left = self.find(page, parsed.iter().flatten().collect()).await?;
+        for ((place, text), items) in texts.into_iter().zip(parsed) {
+            let items = Vec::from_iter(items.into_iter().filter_map(|it| self.as_left(it, &left)));
+            let scrubbed = serde_json::to_string(&items)?;
+            if scrubbed != text {
+                spare.rewrite(place, scrubbed).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn find(&self, page: &[Batch], items: Vec<&Spared>) -> Result<Left> {
+        let mut session = self.database.as_saved().read().await?;
+        // A database that has gone back meanwhile lacks more than was erased, or has what was.
+        let marks = marks(&mut session, page.iter().map(|it| &it.source).collect()).await?;
+        if page
+            .iter()
+            .any(|it| marks.get(&it.source) < Some(&it.place))
+            || count_finished(&mut session).await? < self.finished
+        {
+            return Err(DatabaseError::Behind);
+        }
+        let hashes = Vec::from_iter(items.iter().filter_map(|it| self.concerned(it)));
+        let sequences = BTreeSet::from_iter(
+            items
+                .iter()
+                .filter_map(|it| match it {
+                    Spared::Audit(entry) => {
+                        Some([entry.sequence.saturating_sub(1), entry.sequence])
+                    }
+                    _ => None,
+                })
+                .flatten(),
+        );
+        let sql = "erasures JOIN finished_erasures USING (customer, ledger)";
+        if !sequences.is_empty() && session.has_rows(sql).await? {
+            // Entries that were put back late are still being redacted.
+            return Err(DatabaseError::Behind);
+        }
+        let mut entries: Vec<AuditEntry> = session.select(ENTRY, Vec::from_iter(sequences)).await?;
+        // Or else a forged entry would be put back as a true one.
+        let links = HashMap::<_, _>::from_iter(entries.iter().map(|it| (it.sequence + 1, it.hash)));
+        entries.retain(|it| {
+            self.chain
+                .is_true(&links.get(&it.sequence).copied().unwrap_or_default(), it)
+        });
+        let erased: Vec<ErasedRow> = session.select(ERASED_ID, hashes.clone()).await?;
+        Ok(Left {
+            kept: details::kept_of(&mut session, hashes).await?,
+            erased: erased.into_iter().map(|it| (it.id, it)).collect(),
+            entries: entries.into_iter().map(|it| (it.hash, it)).collect(),
+        })
+    }
+
+    /// The hash of the item's details, if they are those of an erased customer.
+    fn concerned(&self, item: &Spared) -> Option<Hash> {
+        let (id, customers) = match item {
+            Spared::Details(it) => (it.id, [Some(&it.customer), it.other_customer.as_ref()]),
+            Spared::Erased(it) => (it.id, [it.customer.as_ref(), None]),
+            Spared::Beneficiary(it) => (it.id, [Some(&it.customer), it.other_customer.as_ref()]),
+            Spared::Audit(_) | Spared::Offers(_) | Spared::Replay(_) => return None,
+        };
+        (customers
+            .into_iter()
+            .flatten()
+            .any(|it| self.customers.contains(it)))
+        .then_some(id)
+    }
+
+    fn as_left(&self, item: Spared, left: &Left) -> Option<Spared> {
+        match (self.concerned(&item), item) {
+            (_, Spared::Audit(it)) => left.entries.get(&it.hash).cloned().map(Spared::Audit),
+            (Some(id), _) if !left.kept.contains(&id) => {
+                left.erased.get(&id).cloned().map(Spared::Erased)
+            }
+            (_, item) => Some(item),
+        }
+    }
+}

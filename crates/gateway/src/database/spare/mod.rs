@@ -1,0 +1,225 @@
+//! The **spare copy:** a file in the gateway's folder, with what its transactions wrote that no ledger can bring back.
+//!
+//! It is a redo log. Each transaction adds one **batch,** whose text means nothing here. A process is the **source** of its
+//! batches, and their **places** rise with the clock, also in a file that was put back from a copy.
+
+mod file;
+#[cfg(test)]
+mod tests;
+
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+
+use serde::Serialize;
+use trellis_books::{DAY_MS, Id};
+use trellis_ledger::Hash;
+
+use self::file::SpareFile;
+use super::cell::Cell;
+use super::error::Result;
+use super::session::{Param, Row};
+use crate::clock::now_ms;
+
+const PLACES_IN_A_MS: u64 = 1_000;
+const KEEP_MS: u64 = 30 * DAY_MS;
+/// So that payments get their turn in between.
+const BATCHES_IN_A_PRUNING: u64 = 64;
+const BLANK: &str = "UPDATE bodies SET text = printf('%*s', octet_length(text), '')";
+
+pub struct Spare {
+    file: SpareFile,
+    source: String,
+}
+
+/// How far one source has come.
+#[derive(Serialize, sqlx::FromRow)]
+pub struct Mark {
+    pub source: String,
+    #[sqlx(try_from = "Cell")]
+    pub place: u64,
+}
+
+#[derive(sqlx::FromRow)]
+pub struct Batch {
+    #[sqlx(try_from = "Cell")]
+    pub place: u64,
+    pub source: String,
+    /// Its transaction left this in the database.
+    pub receipt: String,
+}
+
+/// An erasure that has been carried out in the file, and the audit log's last entry at that time.
+#[derive(Serialize, sqlx::FromRow)]
+pub struct Scrubbed {
+    pub customer: String,
+    #[sqlx(try_from = "Cell")]
+    pub ledger: u64,
+    #[sqlx(try_from = "Cell")]
+    pub entry: u64,
+    #[sqlx(try_from = "Cell")]
+    pub hash: Hash,
+}
+
+/// SQL that adds the text `$1`.
+fn add_body() -> String {
+    format!(
+        "INSERT INTO bodies VALUES (MAX({}, (SELECT COALESCE(MAX(id), 0) + 1 FROM bodies)), $1)",
+        now_ms() * PLACES_IN_A_MS
+    )
+}
+
+impl Spare {
+    /// Until it is [owned](Spare::own), a file that does not exist has nothing, and takes nothing.
+    pub fn at(path: PathBuf) -> Spare {
+        Spare {
+            file: SpareFile::at(path),
+            source: Id(rand::random()).to_string(),
+        }
+    }
+
+    /// For a gateway. It fails unless the file can be written.
+    pub async fn own(&self) -> Result<()> {
+        self.file.is_own.store(true, Relaxed);
+        self.execute("PRAGMA user_version = 1", vec![]).await
+    }
+
+    /// Returns once the batch is on disk. A command goes on without, since an auditor may be allowed only to read the folder.
+    pub(super) async fn append(&self, receipt: &str, text: String) -> Result<()> {
+        let sql = format!(
+            "{}; INSERT INTO batches VALUES (last_insert_rowid(), $2, $3, last_insert_rowid())",
+            add_body()
+        );
+        let params = vec![Param::Text(text), (&*self.source).into(), receipt.into()];
+        match self.execute(&sql, params).await {
+            Err(error) if !self.file.is_own.load(Relaxed) => {
+                tracing::warn!(%error, "only the database has what this command writes");
+                Ok(())
+            }
+            appended => appended,
+        }
+    }
+
+    /// The last place of each source.
+    pub async fn ends(&self) -> Result<Vec<Mark>> {
+        let sql = "WITH RECURSIVE sources (name) AS (
+                SELECT MIN(source) FROM batches
+                UNION ALL SELECT (SELECT MIN(source) FROM batches WHERE source > name) FROM sources WHERE name IS NOT NULL)
+            SELECT name AS source, (SELECT MAX(place) FROM batches WHERE source = name) AS place FROM sources WHERE name IS NOT NULL";
+        self.query(sql, vec![]).await
+    }
+
+    /// The next batches of that source.
+    pub async fn after(&self, mark: &Mark, most: usize) -> Result<Vec<Batch>> {
+        let sql = "SELECT * FROM batches WHERE source = $1 AND place > $2 ORDER BY place LIMIT $3";
+        let params = vec![
+            (&*mark.source).into(),
+            mark.place.into(),
+            (most as u64).into(),
+        ];
+        self.query(sql, params).await
+    }
+
+    /// The next batches of all sources.
+    pub async fn between(&self, after: u64, last: u64, most: u64) -> Result<Vec<Batch>> {
+        let sql = "SELECT * FROM batches WHERE place > $1 AND place <= $2 ORDER BY place LIMIT $3";
+        self.query(sql, vec![after.into(), last.into(), most.into()])
+            .await
+    }
+
+    /// Each with its place, in that order.
+    pub async fn texts(&self, batches: &[Batch]) -> Result<Vec<(i64, String)>> {
+        let sql = "SELECT place, text FROM batches JOIN bodies ON id = body
+            WHERE place IN (SELECT value FROM json_each($1)) ORDER BY place";
+        let places = batches.iter().map(|it| it.place as i64).collect();
+        self.query(sql, vec![Param::Integers(places)]).await
+    }
+
+    /// The old text is still in the file's log, until [`Spare::note_scrubbed`].
+    pub async fn rewrite(&self, place: i64, text: String) -> Result<()> {
+        let sql = format!(
+            "{BLANK} WHERE id = (SELECT body FROM batches WHERE place = {place});
+             {}; UPDATE batches SET body = last_insert_rowid() WHERE place = {place};
+             {BLANK} WHERE id = last_insert_rowid() AND changes() = 0",
+            add_body()
+        );
+        self.execute(&sql, vec![Param::Text(text)]).await
+    }
+
+    pub async fn scrubbed(&self) -> Result<Vec<Scrubbed>> {
+        self.query("SELECT * FROM erasures", vec![]).await
+    }
+
+    pub async fn find_scrubbed(&self, customer: &str, ledger: u64) -> Result<Option<Scrubbed>> {
+        let sql = "SELECT * FROM erasures WHERE customer = $1 AND ledger = $2";
+        Ok(self
+            .query(sql, vec![customer.into(), ledger.into()])
+            .await?
+            .pop())
+    }
+
+    /// First empties the file's log. It returns false, and notes nothing, if a reader still needs that.
+    pub async fn note_scrubbed(&self, erasures: &[Scrubbed]) -> Result<bool> {
+        let note = async {
+            let Some(mut session) = self.file.write().await? else {
+                return Ok(true);
+            };
+            if !session.empty_log().await? {
+                return Ok(false);
+            }
+            session
+                .upsert("erasures", erasures, "ON CONFLICT DO NOTHING")
+                .await?;
+            session.commit().await.map(|()| true)
+        };
+        note.await.map_err(|it| self.file.blame(it))
+    }
+
+    /// A restarted network uses the numbers of its lost ledgers again.
+    pub async fn forget_erasures_after(&self, ledger: u64) -> Result<()> {
+        self.execute(
+            "DELETE FROM erasures WHERE ledger > $1",
+            vec![ledger.into()],
+        )
+        .await
+    }
+
+    /// Deletes some of the oldest batches, if they are too old or the file has over `most_bytes`. Returns whether it did.
+    pub async fn prune(&self, most_bytes: u64) -> Result<bool> {
+        let sql = "SELECT id FROM (SELECT id FROM bodies ORDER BY id LIMIT $1) WHERE id < $2 OR $3 < (
+            SELECT (page_count - freelist_count) * page_size FROM pragma_page_count, pragma_freelist_count, pragma_page_size)
+            ORDER BY id DESC LIMIT 2";
+        let oldest = now_ms().saturating_sub(KEEP_MS) * PLACES_IN_A_MS;
+        let params = [BATCHES_IN_A_PRUNING, oldest, most_bytes].map(Param::from);
+        let [(last,), _] = self.query::<(i64,)>(sql, params.into()).await?[..] else {
+            return Ok(false);
+        };
+        // One id stays, so that places never fall.
+        let sql = format!(
+            "{BLANK} WHERE id IN (SELECT body FROM batches WHERE place <= {last} AND body >= {last});
+             DELETE FROM batches WHERE place <= {last}; DELETE FROM bodies WHERE id < {last}"
+        );
+        self.execute(&sql, vec![]).await.map(|()| true)
+    }
+
+    async fn query<T: Row>(&self, sql: &str, params: Vec<Param>) -> Result<Vec<T>> {
+        let query = async {
+            let Some(mut session) = self.file.read().await? else {
+                return Ok(Vec::new());
+            };
+            let rows = session.query(sql, params).await?;
+            session.commit().await.map(|()| rows)
+        };
+        query.await.map_err(|it| self.file.blame(it))
+    }
+
+    async fn execute(&self, sql: &str, params: Vec<Param>) -> Result<()> {
+        let execute = async {
+            let Some(mut session) = self.file.write().await? else {
+                return Ok(());
+            };
+            session.execute(sql, params).await?;
+            session.commit().await
+        };
+        execute.await.map_err(|it| self.file.blame(it))
+    }
+}

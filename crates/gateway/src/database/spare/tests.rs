@@ -1,0 +1,57 @@
+use std::fs;
+
+use super::*;
+
+async fn owned(folder: &tempfile::TempDir) -> Spare {
+    let spare = Spare::at(folder.path().join("spare.sqlite"));
+    spare.own().await.unwrap();
+    spare
+}
+
+async fn texts(spare: &Spare) -> Vec<(i64, String)> {
+    let all = spare.between(0, i64::MAX as u64, 10_000).await.unwrap();
+    spare.texts(&all).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_full_file_keeps_its_newest_batches() {
+    let folder = tempfile::tempdir().unwrap();
+    let spare = owned(&folder).await;
+    for number in 0..200 {
+        spare.append("", format!("{number:10000}")).await.unwrap();
+    }
+    assert!(!spare.prune(3_000_000).await.unwrap());
+    while spare.prune(1_000_000).await.unwrap() {}
+    let left = texts(&spare).await;
+    assert!((30..100).contains(&left.len()));
+    assert_eq!(left[0].1.trim(), (200 - left.len()).to_string());
+}
+
+#[tokio::test]
+async fn a_damaged_file_is_begun_anew() {
+    let folder = tempfile::tempdir().unwrap();
+    let spare = Spare::at(folder.path().join("spare.sqlite"));
+    fs::write(&spare.file.path, [7; 8_192]).unwrap();
+    assert!(spare.own().await.unwrap_err().may_pass());
+    spare.append("", "Ann".into()).await.unwrap();
+    assert_eq!(texts(&spare).await[0].1, "Ann");
+}
+
+#[tokio::test]
+async fn a_file_that_is_deleted_under_a_gateway_is_made_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let spare = owned(&folder).await;
+    spare.append("", "Ann".into()).await.unwrap();
+    fs::remove_file(&spare.file.path).unwrap();
+    spare.append("", "Bob".into()).await.unwrap();
+    let found = texts(&Spare::at(spare.file.path.clone())).await;
+    assert_eq!(Vec::from_iter(found.iter().map(|it| &it.1)), ["Bob"]);
+}
+
+#[tokio::test]
+async fn a_command_leaves_no_details_in_a_folder_where_no_gateway_runs() {
+    let folder = tempfile::tempdir().unwrap();
+    let spare = Spare::at(folder.path().join("spare.sqlite"));
+    spare.append("", "Ann".into()).await.unwrap();
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+}
