@@ -5,10 +5,11 @@ import { readFile, readdir, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
+import { knownBug } from "../known_bugs.js";
 import { startPair } from "./failover.js";
 import { Firm } from "./firms.js";
 import { beneficiaryOf, person } from "./partner_firms.js";
-import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 import { SETBACKS, whileStopped } from "./setbacks.js";
 
 const PHONE = "+254700000001";
@@ -79,12 +80,13 @@ describe("with a spare copy", { concurrency: 3 }, () => {
   }
 
   test("a replay that was answered still comes after a restore, with the same words (bug 723)", async (t) => {
-    const { north, backUp, get } = await open(t);
+    const { north, east, backUp } = await open(t);
     const restore = await backUp();
-    await north.send("POST", "/v1/payments", usd("shop", "shop", "60"), { key: "held" });
+    await north.send("POST", "/v1/payments", usd("shop", east.customers.get("eve"), "60"), { key: "held" });
     await north.receiver.expect("review.held", () => true);
-    const isMarked = async () => (await north.database.query("SELECT 1 FROM webhooks WHERE taken_ms IS NULL")).length === 0;
-    await eventually("all are taken", async () => (await isMarked()) && (await get("/v1/status")).pending_webhooks === 0);
+    const [{ ledger }] = await north.database.query("SELECT MAX(ledger) AS ledger FROM posted_events");
+    const records = async () => (await trellis("gateway", "records", north.config)).trim().split("\n").map((line) => JSON.parse(line).record);
+    await eventually("the log says that all were taken", async () => (await records()).some((it) => it?.setting?.delivered?.before.ledger > ledger));
     north.receiver.answer = () => 503;
     const [{ count }, again] = [await north.call("POST", "/v1/webhooks/replay", { since_ms: 1 }), new Set()];
     await restore();
@@ -103,20 +105,27 @@ describe("with a spare copy", { concurrency: 3 }, () => {
     assert.equal(beneficiaryOf(await eventually("it has its details", () => get(`/v1/payments/${id}`).then((it) => it.ivms101 && it))), undefined);
   });
 
-  for (const keepsSpare of [true, false]) {
-    test(`a held remittance pays no new holder of its number after the payee's restore${keepsSpare ? "" : ", even if the copy is lost"} (bug 309)`, async (t) => {
+  // Ann has the number when the order is held, and it then goes to Bob. Cy keeps hers.
+  const PLOTS = [
+    [test, true, "back up, add ann, add others, hold, move, restore"],
+    [test, false, "back up, add ann, add others, hold, move, restore"],
+    [test, false, "add ann, back up, add others, restore, hold"],
+    [knownBug(309, test), false, "back up, add ann, add others, restore, hold"],
+  ];
+  for (const [test, keepsSpare, plot] of PLOTS) {
+    test(`a held remittance pays no new holder of its number${keepsSpare ? "" : ", even if the copy is lost"}: ${plot}, move`, async (t) => {
       const { north, east, backUp } = await open(t);
       north.options.keepsSpare = keepsSpare;
-      const [restore, KEPT] = [await backUp(), "+254700000009"];
-      await Promise.all([north.addCustomer("ann", { phone: PHONE }), north.addCustomer("cy", { phone: KEPT })]);
+      const [KEPT, put] = ["+254700000009", (id, phone) => north.addCustomer(id, { phone, name: id })];
       const orders = [PHONE, KEPT].map((to) => ["/v1/remittances", usd("eve", to, "60", { firm: "north" }), { key: to }]);
-      for (const order of orders) assert.equal((await east.send("POST", ...order)).body.code, "held");
-      const put = async () => {
-        for (const [id, phone] of [["ann", null], ["bob", PHONE], ["cy", KEPT]]) await north.addCustomer(id, { phone, name: null });
+      const steps = {
+        "back up": async () => (steps.restore = await backUp()),
+        "add ann": () => put("ann", PHONE),
+        "add others": () => Promise.all([put("bob", null), put("cy", KEPT)]),
+        hold: () => Promise.all(orders.map((order) => east.send("POST", ...order))),
+        move: () => put("ann", null).then(() => Promise.all([put("bob", PHONE), put("cy", KEPT)])),
       };
-      await put();
-      await restore();
-      await put();
+      for (const step of [...plot.split(", "), "move"]) await steps[step]();
       for (const { id } of (await east.call("GET", "/v1/reviews?state=held")).reviews) await east.call("PUT", `/v1/reviews/${id}/decision`, { allow: true }, { token: east.tokensWithout.pay });
       const answers = await Promise.all(orders.map((order) => east.settle(...order)));
       assert.deepEqual(answers.map((it) => it.code ?? it.status), ["declined", "confirmed"]);

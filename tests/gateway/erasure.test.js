@@ -98,6 +98,8 @@ for (const kind of Object.keys(TABLES)) {
       await north.send("PUT", `/v1/treasury/thresholds/${phone}/USD`, {});
       await north.call("POST", "/v1/customers/hal/erasure", {});
       assert.doesNotMatch(JSON.stringify(await north.database.query("SELECT DISTINCT action FROM audit")), /hal.controls|12025550166/);
+      const [{ detail }] = await north.database.query("SELECT detail FROM audit WHERE action = 'named a customer by number' ORDER BY sequence DESC");
+      assert.equal(JSON.parse(detail).customer, "ida");
     });
 
     test("is not repeated by a rebuild over what came later", async () => {

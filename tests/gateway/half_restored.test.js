@@ -123,7 +123,7 @@ describe("half a database", { concurrency: 4 }, () => {
       await gateway.kill();
       await load(makeOld);
       const backup = await schemaThenData(database);
-      for (const table of ["posted_head", "posted_settings", "posted_answers", "posted_balances", "webhook_cursor"]) {
+      for (const table of ["posted_head", "posted_settings", "posted_answers", "posted_balances", "webhook_cursor", "posted_intents", "posted_reviews", "posted_entries", "posted_events"]) {
         const [most, rest] = holdBack(backup, table);
         await whileStopped(firm, () => load(most));
         await says(new RegExp(`whole books: the table ${table}`));

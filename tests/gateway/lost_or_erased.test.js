@@ -5,6 +5,7 @@ import { readFile } from "node:fs/promises";
 import { after, before, describe, test } from "node:test";
 
 import { Firm } from "./firms.js";
+import { stallScreening } from "./partner_firms.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 import { SETBACKS, whileStopped } from "./setbacks.js";
 
@@ -187,6 +188,29 @@ for (const [kind, startDatabase] of Object.entries({ SQLite: sqliteFile, Postgre
     });
   });
 }
+
+test("a credit that was under way at an erasure gets no details back after a restore", async (t) => {
+  const annex = await Site.open();
+  t.after(() => annex.close());
+  const firms = [["north", {}], ["east", {}], ["south", { remittances: 'desk_customer = "desk"', screens: true }]].map(([name, options]) => new Firm(annex, network, name, sqliteFile(annex, name), options));
+  const [north, east, south] = firms;
+  await Promise.all(firms.map((firm) => firm.setUp(firms)));
+  await Promise.all([north.addCustomer("bea", { phone: PHONE }), east.addCustomer("eve", {}, { USD: "1" }), south.addCustomer("desk", {}, { KES: "100" })]);
+  await Promise.all([south.call("PUT", "/v1/rates/USD/KES", { rate: "100" }), allIsScreened(south)]);
+  const [restore, asked] = [await SETBACKS["a backup"](north), stallScreening(south, "payment.proposed")];
+  const sent = east.settle("/v1/remittances", usd("eve", "bea", "1", { firm: "north", desk: "south", payee_asset: "KES", details: { purpose: "Secret" } }));
+  const allow = await asked;
+  await eventually("north has authorized it", async () => (await north.database.query("SELECT 1 FROM posted_transfers")).length > 0);
+  await north.settle("/v1/customers/bea/erasure", {});
+  allow();
+  await Promise.all([sent, north.receiver.expect("remittance.received", () => true)]);
+  // On a slow machine the authorization lapses, and the next one rightly has details.
+  const before = await north.database.query("SELECT details FROM personal_details");
+  north.receiver.mayDiffer = () => true;
+  await restore().then(() => north.ready());
+  await eventually("nothing is left to fetch", async () => (await north.database.query("SELECT 1 FROM recalls")).length === 0);
+  assert.deepEqual(await north.database.query("SELECT details FROM personal_details"), before);
+});
 
 test("no byte of an erased name or number stays in SQLite's files (bug 709)", async (t) => {
   const { north, erase } = await open(t);

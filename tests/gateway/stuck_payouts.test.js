@@ -5,8 +5,8 @@ import { after, before, describe, test } from "node:test";
 
 import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
-import { steer, until, untilItIs } from "./payouts.js";
-import { Site, sqliteFile, startNetwork } from "./processes.js";
+import { read, steer, until, untilItIs } from "./payouts.js";
+import { Site, eventually, sqliteFile, startNetwork, trellis } from "./processes.js";
 import { loseSpare, whileStopped } from "./setbacks.js";
 
 let site, network;
@@ -53,6 +53,69 @@ describe("a payout", { concurrency: true }, () => {
     await until(firm, payout, ({ rows }) => rows.held === 2);
     assert.equal((await steer(firm, payout, "cancel", { token: firm.tokensWithout.review })).rows.cancelled, 2);
     assert.deepEqual((await firm.call("GET", "/v1/reviews")).reviews, []);
+  });
+
+  test("pauses, too, if it is the desk that turns its rows away (bug 612)", async () => {
+    const east = firmOf("east", "unwilling-desk");
+    const [firm] = await Promise.all([payer("struck-by-desk", {}, [east]), east.setUp([])]);
+    const { delays } = await untilItIs(firm, await order(firm, [{ ...PLAIN, payee_asset: "KES" }], { desk: "east" }), "paused");
+    assert.deepEqual(delays, [{ firm: "north", code: "unauthorized", exchange: true }]);
+  });
+
+  test("that needs no desk is paid before other payouts' rows give up on a desk that hangs (bug 1047)", async (t) => {
+    const east = firmOf("east", "hung-desk");
+    const firm = await payer("beside-hung-desk", {}, [east]);
+    await east.setUp([firm]);
+    east.gateways[0].signal("SIGSTOP");
+    t.after(() => firm.gateways[0].kill());
+    await Promise.all(Array.from({ length: 30 }, () => order(firm, Array(200).fill({ ...PLAIN, payee_asset: "KES" }), { desk: "east" })));
+    await untilItIs(firm, await order(firm, Array(500).fill(PLAIN)), "completed");
+  });
+
+  test("that is cancelled leaves no review open, though its gateway dies before it has ended them (bug 1002)", async () => {
+    const firm = await payer("interrupted", { screens: true });
+    firm.receiver.screen = ({ type }) => ({ verdict: type === "payment.proposed" ? "hold" : "allow" });
+    const payout = await order(firm, [PLAIN, PLAIN]);
+    await until(firm, payout, ({ rows }) => rows.held === 2);
+    await firm.database.execute("CREATE TRIGGER no_notes BEFORE INSERT ON personal_details BEGIN SELECT RAISE(ABORT, 'no note for a verdict'); END");
+    assert.equal((await firm.send("POST", `/v1/payouts/${payout.id}/cancel`, {})).body.code, "try_later");
+    await untilItIs(firm, payout, "cancelled");
+    await whileStopped(firm, () => firm.database.execute("DROP TRIGGER no_notes"));
+    await read(firm, "/v1/reviews", ({ reviews }) => reviews.length === 0);
+  });
+
+  test("is not cancelled by an erasure whose token could not cancel it", async () => {
+    const firm = await payer("spared");
+    const token = (await trellis("gateway", "token", firm.config, "privacy", "erase")).trim();
+    await whileStopped(firm, () => {});
+    const [payout, erase] = [await order(firm, [PLAIN], { needs_approval: true }), () => firm.send("POST", "/v1/customers/acme/erasure", {}, { token })];
+    const { body } = await eventually("the token is in force", () => erase().then((it) => ![401, 503].includes(it.status) && it));
+    assert.deepEqual([body.code, (await until(firm, payout)).status], ["forbidden", "awaiting_approval"]);
+    await steer(firm, payout, "cancel");
+    await eventually("it is erased", async () => (await erase()).status === 200);
+  });
+
+  test("has its rows screened unasked, if a restore has lost only their reviews' requests (bug 1001)", async () => {
+    const firm = await payer("half-lost", { screens: true });
+    firm.receiver.screen = ({ type }) => (type === "payment.proposed" ? 500 : { verdict: "allow" });
+    const [payout, restore] = [await order(firm, [PLAIN, PLAIN], { needs_approval: true }), await firm.database.dump()];
+    await steer(firm, payout, "approve", { token: firm.tokensWithout.pay });
+    await until(firm, payout, ({ rows }) => rows.held === 2);
+    await whileStopped(firm, () => Promise.all([restore(), loseSpare(firm)]));
+    firm.receiver.screen = () => ({ verdict: "allow" });
+    assert.equal((await untilItIs(firm, payout, "completed")).rows.paid, 2);
+  });
+
+  test("pays a known payee behind rows that have used up its look-ups (bug 1053)", async () => {
+    const east = firmOf("east", "rationing", { remittances: "limits = { unpaid_payout_payees_per_day = 10 }" });
+    const firm = await payer("rationed", {}, [east]);
+    await east.setUp([firm]);
+    await east.addCustomer("eve");
+    const row = (to) => ({ to, firm: "east", amount: "1" });
+    await untilItIs(firm, await order(firm, [row("eve")]), "completed");
+    const payout = await order(firm, [...Array.from({ length: 400 }, (_, number) => row(`stale-${number}`)), row("eve")]);
+    const { rows } = await until(firm, payout, ({ rows }) => rows.paid === 1);
+    assert.ok(rows.waiting > 0);
   });
 
   test("ends if it is retried after its payer was erased", async () => {

@@ -5,6 +5,7 @@ import { after, before, test } from "node:test";
 
 import { Firm } from "./firms.js";
 import { beneficiaryOf, frontOf, gate, outcome, person, speakAs, stallScreening } from "./partner_firms.js";
+import { rowsOf, steer, untilItIs } from "./payouts.js";
 import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork } from "./processes.js";
 import { randomHex } from "./rival.js";
 
@@ -43,6 +44,11 @@ test("a beneficiary's name must be the payee's whole name, however it is spelt",
   ];
   const tried = cases.map(async ([named, holder]) => [named, holder, outcome(await remit((await newPayee(holder)).phone, { beneficiary: person(named) }))]);
   assert.deepEqual(await Promise.all(tried), cases);
+});
+
+test("no customer gets a second spelling of a number, with a trunk zero (bug 548)", async () => {
+  const { body } = await east.send("PUT", "/v1/customers/zero", { phone: "+2540711000001" });
+  assert.match(`${body.code}: ${body.message}`, /^bad_request: .*write \+254711000001/);
 });
 
 test("aliases give a partner no more than ten guesses at a name", async () => {
@@ -111,6 +117,19 @@ test("a payout's row fails if its number changes hands before the payout is appr
   await shop.call("POST", `/v1/payouts/${id}/approve`, {}, { token: shop.tokensWithout.desk });
   await shop.receiver.expect("payout.completed", (it) => it.id === id);
   assert.deepEqual((await shop.call("GET", `/v1/payouts/${id}/rows`)).rows.map((it) => it.status), ["paid", "failed"]);
+});
+
+test("a retry, before the approval or after it, pays no new holder, but pays a number that nobody had", async () => {
+  const [{ id: payee, phone }, UNUSED] = [await newPayee("Wanjiru"), "+254799999999"];
+  const payout = await shop.settle("/v1/payouts", { from: "ann", asset: "USD", rows: [phone, UNUSED].map((to) => ({ to, firm: "east", amount: "30" })) });
+  const errors = () => untilItIs(shop, payout, "completed").then(() => rowsOf(shop, payout)).then((rows) => rows.map((it) => it.error ?? it.status));
+  await east.addCustomer(payee, { name: "Otieno" });
+  await steer(shop, payout, "retry");
+  await steer(shop, payout, "approve", { token: shop.tokensWithout.desk });
+  assert.deepEqual(await errors(), ["declined", "unknown_payee"]);
+  await east.addCustomer("latecomer", { phone: UNUSED });
+  await steer(shop, payout, "retry");
+  assert.deepEqual(await errors(), ["declined", "paid"]);
 });
 
 test("an offer that is repeated after its number has changed hands names the person who was paid", async (t) => {

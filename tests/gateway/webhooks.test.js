@@ -10,7 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Firm, http } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
-import { cloneOf, whileStopped } from "./setbacks.js";
+import { cloneOf, loseSpare, whileStopped } from "./setbacks.js";
 
 let site, network;
 
@@ -176,6 +176,40 @@ describe("webhooks", { concurrency: true }, () => {
       assert.equal(reply.headers.location, `/office/webhooks?replayed=${count}`);
     }
   });
+
+  test("are replayed from a row on, though that row has just been replayed alone (bug 1041)", async () => {
+    const firm = await open("west", "tried");
+    await pay(firm, 1);
+    await allTaken(firm);
+    const { id, taken_ms } = (await firm.call("GET", "/v1/webhooks")).webhooks.at(-1);
+    const headers = { authorization: `Bearer ${firm.token}`, "content-type": "application/x-www-form-urlencoded" };
+    const body = `webhook=${id}&taken_ms=${taken_ms}&shown_ms=${Date.now()}`;
+    firm.receiver.answer = () => 503;
+    for (const [query, count] of [[`id=${id}`, 1], [`since_ms=${taken_ms}`, 3], [`since_ms=${taken_ms}`, 0]]) {
+      const reply = await http(`${firm.gateways[0].url}/office/webhooks/replay?${query}`, { method: "POST", headers, body });
+      assert.equal(reply.headers.location, `/office/webhooks?replayed=${count}`);
+    }
+  });
+
+  for (const witness of ["the spare copy", "the account's log"]) {
+    test(`outlast a restore after which a twin with no webhook starts first, by ${witness} (bug 1052)`, async () => {
+      const firm = await open("east", `twins-${witness.length}`, { gateways: 2 });
+      const [[sender, twin], { receiver }] = [firm.gateways, firm];
+      await twin.kill();
+      await writeFile(twin.config, (await readFile(twin.config, "utf8")).replace(/^\[webhook\]\n.*\n.*\n/m, ""));
+      if (witness.includes("log")) await eventually("it has a mark", async () => (await marks(firm)).length > 0);
+      receiver.answer = () => 503;
+      const { id, ledger } = await pay(firm, 1);
+      await sender.kill();
+      await Promise.all([firm.database.empty(), witness.includes("log") && loseSpare(firm)]);
+      twin.start();
+      const hasMoved = async () => (await firm.database.query(`SELECT 1 FROM webhook_cursor WHERE ledger > ${ledger}`)).length > 0;
+      await eventually("the twin has looked at the events", async () => (await http(`${twin.url}/ready`)).status === 200 && ((await readFile(twin.log, "utf8")).includes("kept for that twin") || hasMoved()));
+      receiver.answer = () => 204;
+      sender.start();
+      await receiver.expect("payment.confirmed", (it) => it.id === id);
+    });
+  }
 
   test("tell nothing of the time in which none was configured, and lose nothing from before it", async () => {
     const firm = await open("south", "unconfigured");

@@ -18,6 +18,7 @@ use crate::error::{ErrorCode, Reply};
 use crate::http::REPLY_TIME;
 use crate::model::{PaymentKind, PaymentStatus, Review, ReviewState, Screening, to_text};
 use crate::orders::Orders;
+use crate::payouts::Payouts;
 use crate::remittances::Remittances;
 
 const QUESTIONS_AT_ONCE: usize = 256;
@@ -36,6 +37,7 @@ const ERASED_REQUEST: &str = "Its request was erased, so it cannot be screened."
 pub struct Reviewer {
     pub books: Arc<Books>,
     pub orders: Arc<Orders>,
+    pub payouts: Arc<Payouts>,
     pub remittances: Arc<Remittances>,
 }
 
@@ -120,8 +122,9 @@ impl Reviewer {
                 Err(error) => !error.retry,
             },
             _ if is_whole(&review) => false,
-            // A request that was only lost comes back when the back end sends it again.
+            // A request that was only lost comes back when the back end sends it again, or its payout does.
             _ if review.proposal.subject.is_null() => {
+                let _ = self.payouts.remind_review(&review.id).await;
                 matches!(self.books.has_erased_request(&review.id).await, Ok(true))
                     && (self
                         .orders

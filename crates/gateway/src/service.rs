@@ -309,12 +309,6 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         remittances: remittances.clone(),
     });
     tasks.spawn(treasury.clone().run());
-    let reviewer = Reviewer {
-        remittances: remittances.clone(),
-        books: books.clone(),
-        orders: orders.clone(),
-    };
-    tasks.spawn(reviewer.run());
     tasks.spawn(hold_as_rules_change(
         books.clone(),
         orders.clone(),
@@ -332,6 +326,14 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         policy.clone(),
     );
     tasks.spawn(payouts.clone().run());
+    tasks.spawn(payouts.clone().end_left_reviews());
+    let reviewer = Reviewer {
+        remittances: remittances.clone(),
+        payouts: payouts.clone(),
+        books: books.clone(),
+        orders: orders.clone(),
+    };
+    tasks.spawn(reviewer.run());
 
     let api = Api {
         payouts,

@@ -77,7 +77,8 @@ pub struct ErasureRequest {}
 /// Erase a customer's personal details
 ///
 /// Its name, its phone number and the details of its payments go for good, also from the audit log and from any backup that is
-/// restored later. Its payouts that have not ended are cancelled. Its id, money and history stay. Scope: `erase`.
+/// restored later. Its payouts that have not ended are cancelled, which also needs `pay` or `review`.
+/// Its id, money and history stay. Scope: `erase`.
 #[utoipa::path(post, path = "/v1/customers/{customer}/erasure", tag = "customers", request_body = ErasureRequest,
     params(("customer" = String, Path, description = "Its id")),
     responses((status = 200, description = "What is left of the customer", body = Customer)))]
@@ -88,6 +89,9 @@ pub async fn erase_customer(
     InBody(ErasureRequest {}): InBody<ErasureRequest>,
 ) -> Reply<Customer> {
     caller.needs(Scope::Erase)?;
-    api.payouts.erase_payer(&caller.token, &id).await?;
+    let may_cancel = caller.needs(Scope::Pay).or(caller.needs(Scope::Review));
+    api.payouts
+        .erase_payer(&caller.token, &id, may_cancel.is_ok())
+        .await?;
     Ok(Json(find(&api, &id).await?))
 }

@@ -117,6 +117,7 @@ async fn webhooks(api: Shared, caller: Caller, uri: Uri) -> Reply {
                         td { (posting(None, html! {
                             input type="hidden" name="webhook" value=(webhook.id);
                             input type="hidden" name="taken_ms" value=(webhook.taken_ms);
+                            input type="hidden" name="shown_ms" value=(now_ms());
                             button formaction={ "/office/webhooks/replay?id=" (webhook.id) } { "This one" }
                             button formaction={ "/office/webhooks/replay?since_ms=" (webhook.taken_ms) } { "This and all later" }
                         })) }
@@ -156,11 +157,18 @@ async fn replay(
 ) -> Reply {
     caller.needs(Scope::Office)?;
     let posted = posted?;
-    let [id, taken_ms] = posted.read(["webhook", "taken_ms"])?;
-    let taken_ms = taken_ms
-        .parse()
-        .map_err(|error| ErrorCode::BadRequest.because(error))?;
-    let number = match api.books.was_replayed_since(id, taken_ms).await? {
+    let [id, taken_ms, shown_ms] = ["webhook", "taken_ms", "shown_ms"].map(|it| posted.get(it));
+    let time =
+        |text: &str| (text.parse::<u64>()).map_err(|error| ErrorCode::BadRequest.because(error));
+    let is_repeated = match request.since_ms {
+        Some(since_ms) => {
+            api.books
+                .were_all_replayed(since_ms, time(shown_ms)?)
+                .await?
+        }
+        None => true,
+    };
+    let number = match is_repeated && api.books.was_replayed_since(id, time(taken_ms)?).await? {
         true => 0,
         false => api.books.replay(&request, now_ms()).await?.count,
     };

@@ -227,10 +227,6 @@ impl Chain {
 async fn lock_end(session: &mut Session) -> Result<Anchor> {
     let lock = session.either("SELECT 1 FROM pg_advisory_xact_lock(5526093)", "SELECT 1");
     session.execute(lock, vec![]).await?;
-    last_entry(session).await
-}
-
-pub async fn last_entry(session: &mut Session) -> Result<Anchor> {
     let sql = "SELECT * FROM audit ORDER BY sequence DESC LIMIT 1";
     let last: Option<AuditEntry> = session.first(sql, vec![]).await?;
     Ok(last.map_or(Anchor::default(), |entry| (entry.sequence, entry.hash)))

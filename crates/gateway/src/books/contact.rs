@@ -24,19 +24,21 @@ pub struct Contact {
     pub name_lost: bool,
 }
 
-#[derive(PartialEq)]
-enum Shape {
-    NoPhone,
-    NoName,
-    MayHaveBoth,
+/// What a contact's hash says of it.
+#[derive(Default, PartialEq)]
+struct Shape {
+    has_no_phone: bool,
+    has_no_name: bool,
+    was_sent_again: bool,
 }
 
 impl Shape {
     fn of(Hash([.., high, low]): Hash) -> Shape {
-        match u16::from_be_bytes([high, low]) % SHAPES {
-            0 => Shape::NoPhone,
-            1 => Shape::NoName,
-            _ => Shape::MayHaveBoth,
+        let number = u16::from_be_bytes([high, low]) % SHAPES;
+        Shape {
+            has_no_phone: number == 0,
+            has_no_name: matches!(number, 1 | 2),
+            was_sent_again: matches!(number, 2 | 3),
         }
     }
 }
@@ -71,21 +73,27 @@ impl Contact {
         if given.phone.is_none() && given.name.is_none() {
             return self.clone();
         }
-        let shape = hash.map(Shape::of);
+        let shape = hash.map(Shape::of).unwrap_or_default();
         Contact {
             phone: given.phone.as_ref().unwrap_or(&self.phone).clone(),
             name: given.name.as_ref().unwrap_or(&self.name).clone(),
-            phone_lost: self.phone_lost && given.phone.is_none() && shape != Some(Shape::NoPhone),
-            name_lost: self.name_lost && given.name.is_none() && shape != Some(Shape::NoName),
+            phone_lost: self.phone_lost && given.phone.is_none() && !shape.has_no_phone,
+            name_lost: self.name_lost && given.name.is_none() && !shape.has_no_name,
         }
     }
 
+    /// Whether the contact with that hash only took the place of one that a restore had lost.
+    pub(super) fn was_sent_again(hash: Hash) -> bool {
+        Shape::of(hash).was_sent_again
+    }
+
     /// For its `text`.
-    pub(super) fn draw_salt(&self, text: &str) -> Hash {
-        let shape = match self {
-            _ if self.phone.is_none() && !self.phone_lost => Shape::NoPhone,
-            _ if self.name.is_none() && !self.name_lost => Shape::NoName,
-            _ => Shape::MayHaveBoth,
+    pub(super) fn draw_salt(&self, text: &str, is_sent_again: bool) -> Hash {
+        let has_no_phone = self.phone.is_none() && !self.phone_lost;
+        let shape = Shape {
+            has_no_phone,
+            has_no_name: !has_no_phone && self.name.is_none() && !self.name_lost,
+            was_sent_again: !has_no_phone && is_sent_again,
         };
         let mut salts = std::iter::repeat_with(|| Hash(rand::random()));
         (salts.find(|salt| Shape::of(details_hash(salt, text)) == shape)).expect("they never end")

@@ -1,51 +1,60 @@
-//! Which entries of the audit log an erasure must go through, and what it does to rows that are put back after it.
+//! What erasures do to rows that are put back from a spare copy, before or after restored books have posted them.
 
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
 
 use serde_json::json;
 
-use super::audit_chain::{has, last_entry};
 use super::details_row::ErasedRow;
-use crate::database::spare::Spare;
+use crate::database::spare::Erasure;
 use crate::database::{Result, Session};
 
-/// Restored books have entries from after an erasure by the time that they post it. Those may be about a customer who came back.
-pub async fn last_to_redact(
+/// Entries of the audit log have been `added` from a copy in which some erasures are `scrubbed`. All others must go through them.
+/// Those need not, and would take the details of a customer who has come back since.
+pub async fn note_entries(
     session: &mut Session,
-    spare: &Spare,
-    customer: &str,
-    ledger: u64,
-) -> Result<u64> {
-    match spare.find_scrubbed(customer, ledger).await {
-        Ok(Some(it)) if has(session, (it.entry, it.hash)).await? => Ok(it.entry),
-        _ => Ok(last_entry(session).await?.0),
-    }
-}
-
-/// Has each erasure that the `spare` copy has missed go through the entries that were `added` from it.
-pub async fn extend(
-    session: &mut Session,
-    spare: &Spare,
+    scrubbed: HashSet<Erasure>,
     added: RangeInclusive<u64>,
 ) -> Result<()> {
-    let scrubbed = spare.scrubbed().await.unwrap_or_default().into_iter();
-    let scrubbed = HashSet::<_>::from_iter(scrubbed.map(|it| (it.customer, it.ledger as i64)));
-    let sql = "SELECT customer, ledger FROM erasures UNION SELECT customer, ledger FROM finished_erasures";
-    let posted: Vec<(String, i64)> = session.query(sql, vec![]).await?;
-    let missed = posted.iter().filter(|it| !scrubbed.contains(it));
-    let rows = Vec::from_iter(missed.map(|it| json!({ "customer": it.0, "ledger": it.1 })));
-    if rows.is_empty() {
-        return Ok(());
-    }
     lock(session).await?;
+    let (before, last) = (added.start() - 1, added.end());
+    let sql = "SELECT customer, ledger FROM erasures UNION SELECT customer, ledger FROM finished_erasures";
+    let posted = HashSet::from_iter(session.query(sql, vec![]).await?);
     let sql = format!(
-        "INSERT INTO erasures SELECT customer, ledger, '', {}, {}, '' FROM given WHERE true
-         ON CONFLICT (customer, ledger) DO UPDATE SET last_entry = excluded.last_entry",
-        added.start() - 1,
-        added.end()
+        "INSERT INTO erasures SELECT customer, ledger, '', {before}, {last}, '' FROM given WHERE true
+         ON CONFLICT (customer, ledger) DO UPDATE SET last_entry = {last}"
     );
-    session.execute_given("erasures", &rows, &sql).await
+    let missed = Vec::from_iter(posted.difference(&scrubbed));
+    session.execute_given("erasures", &missed, &sql).await?;
+
+    let bounded = HashSet::from_iter(
+        session
+            .query("SELECT * FROM erasure_bounds", vec![])
+            .await?,
+    );
+    let bound = |it: &Erasure, last| json!({ "customer": it.customer, "ledger": it.ledger, "last_entry": last });
+    let new = (scrubbed.difference(&posted)).filter(|it| !bounded.contains(*it));
+    let raised = bounded.difference(&scrubbed).map(|it| bound(it, *last));
+    let bounds = Vec::from_iter(new.map(|it| bound(it, before)).chain(raised));
+    let again = "ON CONFLICT (customer, ledger) DO UPDATE SET last_entry = excluded.last_entry";
+    session.upsert("erasure_bounds", &bounds, again).await
+}
+
+/// The last entry that an erasure which is being posted must go through.
+pub async fn take_bound(session: &mut Session, customer: &str, ledger: u64) -> Result<i64> {
+    let sql = "DELETE FROM erasure_bounds WHERE customer = $1 AND ledger = $2 RETURNING last_entry";
+    let (last,) = match session
+        .first(sql, vec![customer.into(), ledger.into()])
+        .await?
+    {
+        Some(bound) => bound,
+        None => {
+            session
+                .one("SELECT COALESCE(MAX(sequence), 0) FROM audit", vec![])
+                .await?
+        }
+    };
+    Ok(last)
 }
 
 /// Excludes other transactions that move erasures on.

@@ -29,6 +29,7 @@ mod intents;
 mod kept;
 mod loading;
 mod looking;
+mod lost_tenure;
 mod memory;
 mod network;
 mod news;

@@ -29,7 +29,10 @@ impl Stored for Payout {
         row.text("customer", &self.order.payer)
             .integer("created_ms", self.created_ms)
             .text("status", name_of(model::PayoutStatus::from(self.status())))
-            .integer("is_busy", self.is_busy());
+            .integer(
+                "is_busy",
+                self.is_busy() || self.is_cancelled && self.counts.held > 0,
+            );
     }
 }
 
@@ -148,8 +151,20 @@ impl Books {
     pub async fn busy_payouts(&self, most: u64) -> Result<Vec<Payout>> {
         let sql = &format!(
             "SELECT body FROM posted_payouts LEFT JOIN payout_leases AS delayed ON delayed.id = posted_payouts.id AND delays <> '[]'
-             WHERE is_busy = 1 AND {NOT_REBUILDING} ORDER BY COALESCE(renewed_ms / {TURN_MS}, 0), renewed_ms DESC, created_ms LIMIT $1"
+             WHERE is_busy = 1 AND status <> 'cancelled' AND {NOT_REBUILDING} ORDER BY COALESCE(renewed_ms / {TURN_MS}, 0), renewed_ms DESC, created_ms LIMIT $1"
         );
+        self.payouts_by(sql, most).await
+    }
+
+    /// Those that were cancelled while rows waited for reviews, which are still open.
+    pub async fn cancelled_with_reviews(&self, most: u64) -> Result<Vec<Payout>> {
+        let sql = format!(
+            "SELECT body FROM posted_payouts WHERE is_busy = 1 AND status || '' = 'cancelled' AND {NOT_REBUILDING} ORDER BY created_ms DESC LIMIT $1"
+        );
+        self.payouts_by(&sql, most).await
+    }
+
+    async fn payouts_by(&self, sql: &str, most: u64) -> Result<Vec<Payout>> {
         let bodies: Vec<(String,)> = self
             .database
             .read()

@@ -128,6 +128,10 @@ impl PuttingBack {
                 Spared::Offers(it) => offers.push(it),
                 Spared::Audit(it) => entries.push(it),
                 Spared::Replay(it) => replays.push(it),
+                Spared::Sender(it) => {
+                    let later = "ON CONFLICT (id) DO UPDATE SET seen_ms = excluded.seen_ms";
+                    session.upsert("webhook_senders", &[it], later).await?
+                }
             }
         }
         erasure_rows::put_back(session, &erased).await?;
@@ -138,7 +142,8 @@ impl PuttingBack {
             .upsert("owed_replays", &replays, UNLESS_THERE)
             .await?;
         if let Some(added) = self.chain.put_back(session, entries).await? {
-            erasure_rows::extend(session, self.database.spare(), added).await?;
+            let scrubbed = self.database.spare().scrubbed().await;
+            erasure_rows::note_entries(session, scrubbed.unwrap_or_default(), added).await?;
         }
         Ok(())
     }

@@ -14,7 +14,7 @@ use super::memory::Progress;
 use super::putting_back::PuttingBack;
 use super::tables::{decode, encode};
 use super::working::{Unsaved, WorkingSet};
-use super::{history, tables};
+use super::{erasures, history, lost_tenure, tables};
 use crate::database::{Database, DatabaseError, Result, Session, tallies};
 
 /// A transaction takes no more ledgers once it has this many rows, which is about half a second's work.
@@ -92,14 +92,25 @@ impl Saver {
             changes,
             posted,
             trust,
+            recorded_ms,
             ..
         } = &**unsaved;
-        super::erasures::begin(session, self.database.spare(), &posted.erased).await?;
+        erasures::begin(session, &posted.erased).await?;
         write_rows(session, unsaved.clone()).await?;
         super::addresses::close_blocks(session, &changes.addresses).await?;
+        let released = lost_tenure::released(session, &changes.customers).await?;
+        // Before an erased customer's name is deleted as replaced, so that it is noted as erased.
+        erasures::erase(session, &posted.erased).await?;
+        erasures::follow_deals(
+            session,
+            &changes.transfers,
+            &posted.erased,
+            head.close_time_ms,
+        )
+        .await?;
         tables::follow(session, changes).await?;
+        lost_tenure::note(session, recorded_ms, released, head.close_time_ms).await?;
         super::remittances::follow(session, posted, &self.firm).await?;
-        super::erasures::erase(session, &posted.erased).await?;
         if let Some(trust) = trust {
             let params = vec![encode(trust).as_str().into()];
             session

@@ -19,6 +19,7 @@ pub enum Spared {
     Offers(OfferGroup),
     Audit(AuditEntry),
     Replay(Replay),
+    Sender(WebhookSender),
 }
 
 /// What a payee's firm has added to the details with that `id`.
@@ -54,6 +55,13 @@ impl OfferGroup {
 pub struct Replay {
     pub id: String,
     pub last_id: String,
+}
+
+/// A gateway that had a `[webhook]` at that time.
+#[derive(Serialize, Deserialize, sqlx::FromRow)]
+pub struct WebhookSender {
+    id: String,
+    seen_ms: i64,
 }
 
 /// A text that a disk has garbled has nothing.

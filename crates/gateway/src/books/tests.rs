@@ -384,7 +384,7 @@ async fn an_erasure_also_erases_from_a_restored_backup_and_spares_later_details(
         Kept::Present("Ann Okoye".into())
     );
     it.change(Change::Erasure(text("ann"))).await;
-    assert_eq!(it.books.details(anns).await.unwrap().shown(), None);
+    assert!(it.books.details(anns).await.unwrap().is_erased());
 
     let later = keep(&it, "ann", "Ann Lee").await;
     start_over(&it.books).await;

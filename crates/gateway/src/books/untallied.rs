@@ -1,11 +1,12 @@
 //! Whether books from before tallies are whole. Only their own rows can say, by what one table implies of another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use trellis_books::rows::{Head, Stage};
+use trellis_books::rows::{Event, Events, Head, Stage};
 use trellis_ledger::AssetId;
 
 use super::loading::read_head;
+use super::tables::decode;
 use crate::database::schema::lacks;
 use crate::database::{Cell, Result, Session};
 
@@ -37,6 +38,10 @@ pub async fn check(session: &mut Session) -> Result<()> {
             &format!("{POSTED} AND review IS NOT NULL"),
         ),
         ("posted_days", POSTED),
+        ("posted_events", "webhook_cursor WHERE ledger > 1"),
+        ("posted_events", "posted_intents"),
+        ("posted_events", "posted_payouts"),
+        ("posted_events", "posted_treasury_orders"),
     ] {
         if !session.has_rows(table).await? && session.has_rows(sign).await? {
             needed.push(table);
@@ -47,12 +52,42 @@ pub async fn check(session: &mut Session) -> Result<()> {
         needed.extend(implied_by(&head));
         check_totals(session, &head).await?;
     }
+    needed.extend(implied_by_events(session).await?);
     for table in needed {
         if !session.has_rows(table).await? {
             return lacks(format!("the table {table} is empty"));
         }
     }
     Ok(())
+}
+
+/// Nearly every decision has an event, and so those tell of the tables that nothing else implies. This reads them all.
+async fn implied_by_events(session: &mut Session) -> Result<BTreeSet<&'static str>> {
+    let sql = "SELECT ledger, body FROM posted_events WHERE ledger > $1 ORDER BY ledger LIMIT 256";
+    let (mut tables, mut after) = (BTreeSet::new(), 0);
+    loop {
+        let page: Vec<(i64, String)> = session.query(sql, vec![after.into()]).await?;
+        let Some((last, _)) = page.last() else {
+            return Ok(tables);
+        };
+        after = last.unsigned_abs();
+        for (_, body) in page {
+            tables.extend(decode::<Events>(&body)?.events.iter().flat_map(tables_of));
+        }
+    }
+}
+
+fn tables_of(event: &Event) -> &'static [&'static str] {
+    match event {
+        Event::Entry { .. } => &["posted_entries"],
+        Event::Payment(_) => &["posted_answers"],
+        Event::Review(_) => &["posted_reviews"],
+        Event::Payout(it) if it.counts.paid > 0 => &["posted_payouts", "posted_payout_parts"],
+        Event::Payout(_) => &["posted_payouts"],
+        Event::Intent(_) => &["posted_intents"],
+        Event::Treasury(_) => &["posted_treasury_orders"],
+        Event::Controls(_) | Event::Freeze { .. } | Event::LowBalance { .. } => &[],
+    }
 }
 
 fn implied_by(head: &Head) -> impl Iterator<Item = &'static str> + use<> {

@@ -17,6 +17,7 @@ use crate::model::{
     Controls, ControlsChange, Customer, CustomerDetails, check_id, id_or_phone, to_text,
 };
 use crate::money::Assets;
+use crate::phone_prefix::without_trunk_zero;
 
 const CUSTOMERS_AT_ONCE: usize = 4_000;
 
@@ -48,7 +49,7 @@ impl Orders {
             }
             let phone = after
                 .filter(|_| before != after)
-                .map(id_or_phone)
+                .map(new_phone)
                 .transpose()?;
             self.check_free(&id, phone.clone(), may_take_phone).await?;
             let may_rename = known.row.is_some() && details.name.is_some();
@@ -125,17 +126,12 @@ impl Orders {
     async fn profile(&self, id: &Text, known: Known, new: &Contact) -> Reply<Profile> {
         let mut profile = known
             .row
-            .map_or_else(|| self.new_profile(id), |row| Ok(row.profile))?;
+            .as_ref()
+            .map_or_else(|| self.new_profile(id), |row| Ok(row.profile.clone()))?;
         if *new != known.contact {
             profile.details = match *new == Contact::default() {
                 true => None,
-                // Details that are sent again after a restore do not mean that the number has changed hands.
-                false if known.contact.has_lost_any() => Some(
-                    self.books
-                        .keep_contact_since(id, new, known.ledger, 0)
-                        .await?,
-                ),
-                false => Some(self.books.keep_contact(id, new, known.ledger).await?),
+                false => Some(self.books.replace_contact(id, &known, new).await?),
             };
         }
         Ok(profile)
@@ -194,6 +190,16 @@ impl Orders {
         let (grounds, mut first_read) = (grounds(token), None);
         for _ in 0..2 {
             let (ledger, row) = self.books.existing_customer(id).await?;
+            // An erasure of the number's former holder takes it out of the request's own entry.
+            if id != row.profile.id.as_str() {
+                let (actor, detail) = (
+                    format!("token {}", token.name),
+                    serde_json::json!({ "customer": row.profile.id }),
+                );
+                self.books
+                    .audit(&actor, "named a customer by number", &detail)
+                    .await?;
+            }
             let controls = wanted(&self.books.show_controls(&row.controls))?;
             let record = self
                 .books
@@ -212,6 +218,17 @@ impl Orders {
             }
         }
         Err(unrecorded(Decision::Overtaken))
+    }
+}
+
+/// With a trunk zero it would be a second spelling of a number that another customer could then take.
+fn new_phone(phone: &str) -> Reply<Text> {
+    // North America has none.
+    match without_trunk_zero(phone).filter(|_| !phone.starts_with("+1")) {
+        Some(number) => Err(ErrorCode::BadRequest.because(format!(
+            "the zero after the country code is no part of that phone number; write {number}"
+        ))),
+        None => id_or_phone(phone),
     }
 }
 

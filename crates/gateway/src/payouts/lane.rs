@@ -1,6 +1,7 @@
 //! The rows of one payout for one firm, with exchange or without. Each such group has a lane of its own, so a firm or a desk that
 //! is slow or down holds up only the rows that need it.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use super::Payouts;
 use super::delays::{Delays, Way};
 use super::file::Manifest;
 use super::row::{Sender, Sent};
-use super::window::Window;
+use super::window::{Window, Windows};
 use crate::error::{ErrorCode, Reply};
 use crate::model::PayoutItem;
 
@@ -42,15 +43,20 @@ struct Lane {
     /// Starts the lane for the same firm's rows with exchange. Most payouts have none, and need not be read twice.
     sibling: Option<oneshot::Sender<()>>,
     window: Arc<Window>,
-    under_way: JoinSet<Sent>,
+    under_way: JoinSet<(u32, Sent)>,
+    /// The rows for new payees, which have found the day's look-ups at their firm used up. Rows for known payees still go.
+    rationed: HashSet<u32>,
+    /// While that lasts, each pass tries only one of them.
+    is_rationed: bool,
     /// How many rows in a row have come to nothing, and since when.
     undecided: Option<(u32, Instant)>,
     halted: Option<PauseCause>,
 }
 
 /// Sends the rows for `firm` until the books have each as paid or failed.
-pub async fn lanes_to(job: Arc<Job>, firm: String, window: Arc<Window>) {
-    let lane = |exchange, sibling| {
+pub async fn lanes_to(job: Arc<Job>, firm: String, windows: Windows) {
+    let lane = |exchange: bool, sibling| {
+        let desk = exchange.then(|| job.manifest.terms.desk.clone().unwrap_or_default());
         Lane::new(
             job.clone(),
             Way {
@@ -58,7 +64,7 @@ pub async fn lanes_to(job: Arc<Job>, firm: String, window: Arc<Window>) {
                 exchange,
             },
             sibling,
-            window.clone(),
+            windows.of((firm.clone(), desk)),
         )
     };
     let (start, started) = oneshot::channel();
@@ -84,6 +90,8 @@ impl Lane {
             sibling,
             window,
             under_way: JoinSet::new(),
+            rationed: HashSet::new(),
+            is_rationed: false,
             undecided: None,
             halted: None,
         }
@@ -95,11 +103,12 @@ impl Lane {
         // For each part, the rows that may be left. At first that is all, whichever firm they are for.
         let mut parts: Vec<Option<Vec<u32>>> = vec![None; rows.div_ceil(PART_ROWS) as usize];
         loop {
+            let mut may_probe = true;
             for (part, left) in (0..).zip(&mut parts) {
                 let all =
                     || Vec::from_iter(part * PART_ROWS + 1..=rows.min((part + 1) * PART_ROWS));
                 let left = left.get_or_insert_with(all);
-                while !left.is_empty() && self.send_due(part, left).await.is_err() {
+                while !left.is_empty() && self.send_due(part, left, &mut may_probe).await.is_err() {
                     sleep(PAUSE).await;
                 }
                 left.shrink_to_fit();
@@ -114,7 +123,12 @@ impl Lane {
     }
 
     /// Sends those of the part's rows that are `left` and due. It takes out those that have ended, or are another lane's.
-    async fn send_due(&mut self, part: u32, left: &mut Vec<u32>) -> Reply<()> {
+    async fn send_due(
+        &mut self,
+        part: u32,
+        left: &mut Vec<u32>,
+        may_probe: &mut bool,
+    ) -> Reply<()> {
         let (job, numbers) = (self.job.clone(), left.clone());
         let (books, payout) = (&job.payouts.books, job.payout.id());
         let found = books.look(move |rows| {
@@ -156,6 +170,9 @@ impl Lane {
         }
         *left = open.into_iter().map(|(row, _)| row).collect();
         for (key, stage, item) in due {
+            if self.is_rationed && self.rationed.contains(&key.row) && !std::mem::take(may_probe) {
+                continue;
+            }
             self.await_turn().await;
             self.start(key, stage, item).await;
         }
@@ -174,7 +191,7 @@ impl Lane {
             if let (Sent::Paid, Some(place)) = (&sent, place) {
                 place.paid_after(began.elapsed());
             }
-            sent
+            (key.row, sent)
         });
     }
 
@@ -219,8 +236,15 @@ impl Lane {
         }
     }
 
-    fn note(&mut self, sent: Sent) {
+    fn note(&mut self, (row, sent): (u32, Sent)) {
+        self.is_rationed &= !self.rationed.remove(&row);
         match sent {
+            Sent::Undecided(code @ ErrorCode::TooManyLookUps) => {
+                self.rationed.insert(row);
+                self.is_rationed = true;
+                self.undecided.get_or_insert((0, Instant::now()));
+                self.job.delays.set(&self.way, Some(code));
+            }
             Sent::Halted(cause) => self.halted = Some(cause),
             Sent::Undecided(code) => {
                 self.undecided.get_or_insert((0, Instant::now())).0 += 1;

@@ -47,7 +47,9 @@ impl Payouts {
             key.to_string(),
             item.firm.is_none() && item.payee_asset.is_none(),
         );
-        let firm = item.firm.clone();
+        let desk = (item.payee_asset.as_ref())
+            .and_then(|_| self.remittances.desk(sender.terms.desk.as_deref()).ok());
+        let firms = [item.firm.clone(), desk.map(String::from)];
         let reply = match is_plain {
             true => Box::pin(self.pay(sender, &key, item)).await,
             false => self.remit(sender, &key, item).await,
@@ -63,7 +65,10 @@ impl Payouts {
                 ErrorCode::Frozen => Sent::Halted(PauseCause::Frozen),
                 ErrorCode::Unauthorized => Sent::Halted(PauseCause::TokenRevoked),
                 ErrorCode::PartnerUnavailable
-                    if firm.is_some_and(|it| self.remittances.is_turned_away_by(&it)) =>
+                    if firms
+                        .iter()
+                        .flatten()
+                        .any(|it| self.remittances.is_turned_away_by(it)) =>
                 {
                     Sent::Undecided(ErrorCode::Unauthorized)
                 }

@@ -2,10 +2,9 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use trellis_books::Id;
@@ -17,7 +16,7 @@ use super::delays::{Delays, Way};
 use super::file::Manifest;
 use super::lane::{Job, lanes_to};
 use super::row::Sender;
-use super::window::Window;
+use super::window::Windows;
 use crate::books::Kept;
 use crate::error::{ErrorCode, Reply};
 
@@ -27,9 +26,6 @@ const MOST_JOBS: u64 = 1_024;
 const RECHECK: Duration = Duration::from_millis(50);
 /// How often leases are renewed, and a job that has ended begins again.
 const RENEWAL: Duration = Duration::from_secs(1);
-
-/// By firm. All payouts share them, and one that no lane uses is forgotten.
-type Windows = Arc<Mutex<HashMap<String, Weak<Window>>>>;
 
 struct Running {
     version: u32,
@@ -109,15 +105,11 @@ impl Payouts {
             sender,
             delays,
         });
-        let lanes = job.manifest.firms.iter().map(|firm| {
-            let mut windows = windows.lock();
-            let window = windows
-                .get(firm)
-                .and_then(Weak::upgrade)
-                .unwrap_or_default();
-            windows.insert(firm.clone(), Arc::downgrade(&window));
-            lanes_to(job.clone(), firm.clone(), window)
-        });
+        let lanes = job
+            .manifest
+            .firms
+            .iter()
+            .map(|firm| lanes_to(job.clone(), firm.clone(), windows.clone()));
         JoinSet::from_iter(lanes).join_all().await;
         Ok(())
     }

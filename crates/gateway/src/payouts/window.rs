@@ -3,7 +3,8 @@
 //! Rows share every queue with other payments, in this gateway, at the nodes, and at partners that it cannot see into. Whatever
 //! a row waits there, another payment would wait too. So the window shrinks whenever rows take longer than they do unhindered.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -20,6 +21,25 @@ const TARGET_DELAY: Duration = Duration::from_millis(150);
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A full window hides that the network has become quicker. So after this many rounds it starts small again, as in BBR.
 const ROUNDS_BETWEEN_PROBES: u64 = 64;
+
+/// The payees' firm, and the desk if there is one. Rows that a desk holds up keep their places, so they share none with others.
+type Firms = (String, Option<String>);
+
+/// All payouts share them, and one that no lane uses is forgotten.
+#[derive(Clone, Default)]
+pub struct Windows(Arc<Mutex<HashMap<Firms, Weak<Window>>>>);
+
+impl Windows {
+    pub fn of(&self, firms: Firms) -> Arc<Window> {
+        let mut windows = self.0.lock();
+        let window = windows
+            .get(&firms)
+            .and_then(Weak::upgrade)
+            .unwrap_or_default();
+        windows.insert(firms, Arc::downgrade(&window));
+        window
+    }
+}
 
 pub struct Window {
     places: Semaphore,

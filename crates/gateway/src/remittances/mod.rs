@@ -111,7 +111,7 @@ impl Remittances {
         self.policy.link_to(firm, self.counterparts.as_ref())
     }
 
-    fn desk<'a>(&'a self, named: Option<&'a str>) -> Reply<&'a str> {
+    pub fn desk<'a>(&'a self, named: Option<&'a str>) -> Reply<&'a str> {
         let unknown = || ErrorCode::UnknownFirm.because("this gateway has no partners");
         let desk = named.or(self
             .counterparts

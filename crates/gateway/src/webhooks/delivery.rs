@@ -99,7 +99,7 @@ pub async fn pass_over_events(books: Arc<Books>, gateway: String) -> Infallible 
                     "this gateway has no [webhook] and a twin has one, so events are kept for that twin"
                 );
             }
-            Ok(_) => {}
+            Ok(_) | Err(DatabaseError::Behind) => {}
             Err(error) => tracing::warn!(%error, "cannot note that events get no webhooks"),
         }
         sleep(FIRST_PAUSE).await;

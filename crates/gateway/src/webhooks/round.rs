@@ -234,6 +234,12 @@ impl Courier {
         };
         self.metrics.webhooks_failed.inc_by(count as u64);
         (webhooks.failed_events).note("a webhook was not taken", &letters[0].id, &failure);
+        // Halving is progress, so good events do not wait ever longer for it.
+        let attempts = if failure.wants_less && count > 1 {
+            1
+        } else {
+            attempts
+        };
         let pause = FIRST_PAUSE.saturating_mul(2_u32.saturating_pow(attempts.saturating_sub(1)));
         let due_ms = now_ms() + millis(pause.max(failure.retry_after).min(LONGEST_PAUSE));
         // Events that are due at different times are different runs, and so never share a batch again.

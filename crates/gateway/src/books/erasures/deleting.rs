@@ -11,6 +11,7 @@ use crate::database::{Param, Result, Session};
 use crate::model::Particulars;
 
 const ERASED: &str = "erased_details";
+const UNLESS_KEPT: &str = "NOT EXISTS (SELECT 1 FROM personal_details AS kept WHERE kept.id = given.id) ON CONFLICT DO NOTHING";
 const BEFORE: &str = "personal_details WHERE id IN (
     SELECT id FROM personal_details WHERE customer = $1 AND ledger < $2
     UNION ALL SELECT id FROM personal_details WHERE other_customer = $1 AND ledger < $2)";
@@ -75,14 +76,13 @@ async fn other_sides(session: &mut Session, params: Vec<Param>) -> Result<Vec<Va
 
 /// Details that a restore has lost are erased too, or a partner or a repeated request would put them back.
 async fn note_absent(session: &mut Session, customers: &[&str]) -> Result<()> {
-    let unless_kept = "NOT EXISTS (SELECT 1 FROM personal_details AS kept WHERE kept.id = given.id) ON CONFLICT DO NOTHING";
     let mut hashes = of_reviews(session, customers).await?;
     for &customer in customers {
         // The details of a plain payment are its payee's.
         let sql = format!(
             "INSERT INTO {ERASED} (id) SELECT id FROM (
                 SELECT details AS id FROM posted_entries WHERE customer = $1 AND details IS NOT NULL AND kind <> 'payment'
-            ) AS given WHERE {unless_kept}"
+            ) AS given WHERE {UNLESS_KEPT}"
         );
         session.execute(&sql, vec![customer.into()]).await?;
         let sql = "SELECT body FROM posted_payouts WHERE customer = $1";
@@ -100,8 +100,12 @@ async fn note_absent(session: &mut Session, customers: &[&str]) -> Result<()> {
             hashes.extend(decode::<Refused>(&body)?.refusal.details);
         }
     }
+    note_unless_kept(session, hashes).await
+}
+
+pub async fn note_unless_kept(session: &mut Session, hashes: Vec<Hash>) -> Result<()> {
     let rows = Vec::from_iter(hashes.iter().map(|id| json!({ "id": id })));
-    let sql = format!("INSERT INTO {ERASED} (id) SELECT id FROM given WHERE {unless_kept}");
+    let sql = format!("INSERT INTO {ERASED} (id) SELECT id FROM given WHERE {UNLESS_KEPT}");
     session.execute_given(ERASED, &rows, &sql).await
 }
 

@@ -4,6 +4,7 @@
 
 mod deleting;
 mod old_webhooks;
+mod open_deals;
 mod redaction;
 mod scrubbing;
 mod spares;
@@ -19,6 +20,7 @@ use trellis_books::records::Review;
 use trellis_ledger::Hash;
 
 pub use self::deleting::{erase, note_earlier_erasures};
+pub use self::open_deals::follow_deals;
 use self::redaction::{Subject, review_of};
 use super::audit_chain::page_after;
 use super::customers::saved_contact;
@@ -47,11 +49,11 @@ struct Unfinished {
 }
 
 /// Call it while the customers' details are still there.
-pub async fn begin(session: &mut Session, spare: &Spare, erased: &[(Text, u64)]) -> Result<()> {
+pub async fn begin(session: &mut Session, erased: &[(Text, u64)]) -> Result<()> {
     let mut rows = Vec::new();
     for (customer, ledger) in erased {
         let name = saved_contact(session, customer.as_str()).await?.name;
-        let last = erasure_rows::last_to_redact(session, spare, customer.as_str(), *ledger).await?;
+        let last = erasure_rows::take_bound(session, customer.as_str(), *ledger).await?;
         rows.push(
             json!({ "customer": customer, "ledger": ledger, "last_entry": last, "names": name.unwrap_or_default() }),
         );
@@ -72,7 +74,7 @@ pub async fn forget_those_of_lost_ledgers(session: &mut Session, spare: &Spare) 
         .await?;
     let last = "(SELECT ledger FROM posted_head)";
     let sql = format!(
-        "DELETE FROM finished_erasures WHERE ledger > {last};
+        "DELETE FROM finished_erasures WHERE ledger > {last}; DELETE FROM erasure_bounds;
          UPDATE personal_details SET ledger = {last} WHERE ledger > {last};
          DELETE FROM personal_details WHERE customer IN (
              SELECT id FROM former_rows AS former WHERE source = 'posted_customers'

@@ -4,12 +4,12 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use trellis_ledger::Hash;
 
-use crate::books::audit_chain::{Chain, ENTRY, last_entry};
+use crate::books::audit_chain::{Chain, ENTRY};
 use crate::books::details::{self, ERASED_ID};
 use crate::books::details_row::ErasedRow;
 use crate::books::putting_back::{PuttingBack, marks};
 use crate::books::spared::{self, Spared};
-use crate::database::spare::{Batch, Scrubbed};
+use crate::database::spare::{Batch, Erasure};
 use crate::database::{Database, DatabaseError, Result, Session};
 use crate::model::AuditEntry;
 
@@ -23,12 +23,11 @@ pub async fn count_finished(session: &mut Session) -> Result<u64> {
 /// Reads all of the copy, unless it has missed no erasure. Returns how many the database had finished.
 pub async fn scrub(putting_back: &PuttingBack) -> Result<u64> {
     let (database, spare) = (&putting_back.database, putting_back.database.spare());
-    let done = spare.scrubbed().await?.into_iter();
-    let done = HashSet::<_>::from_iter(done.map(|it| (it.customer, it.ledger as i64)));
+    let done = spare.scrubbed().await?;
     let mut session = database.read().await?;
     let sql = "SELECT customer, ledger FROM finished_erasures";
-    let mut missed: Vec<(String, i64)> = session.query(sql, vec![]).await?;
-    let (finished, (entry, hash)) = (missed.len() as u64, last_entry(&mut session).await?);
+    let mut missed: Vec<Erasure> = session.query(sql, vec![]).await?;
+    let finished = missed.len() as u64;
     drop(session);
     missed.retain(|it| !done.contains(it));
     if missed.is_empty() {
@@ -41,7 +40,7 @@ pub async fn scrub(putting_back: &PuttingBack) -> Result<u64> {
     let pass = Pass {
         database,
         chain: &putting_back.chain,
-        customers: missed.iter().map(|it| it.0.clone()).collect(),
+        customers: missed.iter().map(|it| it.customer.clone()).collect(),
         finished,
     };
     let mut after = 0;
@@ -53,13 +52,7 @@ pub async fn scrub(putting_back: &PuttingBack) -> Result<u64> {
         after = end.place;
         pass.go_through(&page).await?;
     }
-    let scrubbed = missed.into_iter().map(|(customer, ledger)| Scrubbed {
-        customer,
-        ledger: ledger.unsigned_abs(),
-        entry,
-        hash,
-    });
-    match spare.note_scrubbed(&Vec::from_iter(scrubbed)).await? {
+    match spare.note_scrubbed(&missed).await? {
         true => Ok(finished),
         false => Err(DatabaseError::Silent),
     }

@@ -10,6 +10,7 @@ use trellis_books::Text;
 use super::scrubbing::{count_finished, scrub};
 use crate::books::Books;
 use crate::clock::now_ms;
+use crate::database::spare::Erasure;
 use crate::database::{DatabaseError, Result, Session};
 
 const POLL: Duration = Duration::from_secs(1);
@@ -87,17 +88,17 @@ impl Books {
         customer: &Text,
     ) -> Result<bool> {
         let sql =
-            "SELECT ledger FROM finished_erasures WHERE customer = $1 ORDER BY ledger DESC LIMIT 1";
-        let Some::<(i64,)>((ledger,)) = session.first(sql, vec![customer.as_str().into()]).await?
+            "SELECT * FROM finished_erasures WHERE customer = $1 ORDER BY ledger DESC LIMIT 1";
+        let Some::<Erasure>(last) = session.first(sql, vec![customer.as_str().into()]).await?
         else {
             return Ok(false);
         };
         let behind = format!(
-            "spares WHERE abs(seen_ms - {}) < {ABSENT_MS} AND erasures < (SELECT COUNT(*) FROM finished_erasures WHERE ledger <= {ledger})",
-            now_ms()
+            "spares WHERE abs(seen_ms - {}) < {ABSENT_MS} AND erasures < (SELECT COUNT(*) FROM finished_erasures WHERE ledger <= {})",
+            now_ms(),
+            last.ledger
         );
-        let own = (self.database.spare()).find_scrubbed(customer.as_str(), ledger.unsigned_abs());
-        Ok(own.await?.is_none() || session.has_rows(&behind).await?)
+        Ok(!self.database.spare().has_scrubbed(&last).await? || session.has_rows(&behind).await?)
     }
 }
 

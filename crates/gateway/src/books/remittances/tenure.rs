@@ -5,7 +5,7 @@
 
 use serde::Deserialize;
 use trellis_books::Text;
-use trellis_books::records::{Key, Profile, Review, ReviewState};
+use trellis_books::records::{Answer, Key, Profile, Reason, Review, ReviewState, RowKey};
 
 use crate::books::Books;
 use crate::error::{ApiError, Reply};
@@ -22,16 +22,23 @@ struct Tenure {
 }
 
 impl Books {
-    /// `None` unless the order has had a review, or its payout an approver. A payout's `retry` is a new decision to pay a row.
+    /// `None` unless the order has had a review, or its payout an approver. A row that is retried after nobody had its number
+    /// is meant for whoever has got that since.
     pub async fn held_since_ms(&self, key: &Key) -> Reply<Option<u64>> {
         let (review, row) = (Review::id_of_order(key.id), key.payout_row());
+        let keys = self.keys().clone();
         let found = self.look(move |rows| {
-            let payout = row.and_then(|it| rows.tables.payouts.get(&it.payout));
-            let is_first_try = row.is_some_and(|it| it.attempt == 1);
-            let approved =
-                payout.filter(|it| it.approved_by.is_some() && (is_first_try || it.round == 0));
-            let reviewed = rows.tables.reviews.get(&review);
-            (approved.map(|it| it.created_ms)).or(reviewed.map(|it| it.opened_ms))
+            let reviewed_ms = rows.tables.reviews.get(&review).map(|it| it.opened_ms);
+            let Some(row) = row else { return reviewed_ms };
+            let found_nobody = (1..row.attempt).filter(|&attempt| {
+                let id = keys.id_of_key(&RowKey { attempt, ..row }.to_string());
+                let answer = rows.tables.answers.get(&id).map(|it| &it.answer);
+                matches!(answer, Some(Answer::Refused(it)) if it.reason == Reason::UnknownPayee)
+            });
+            let found_nobody = found_nobody.count() > 0;
+            let payout = rows.tables.payouts.get(&row.payout);
+            let approved = payout.filter(|it| it.approved_by.is_some() && !found_nobody);
+            approved.map(|it| it.created_ms).or(reviewed_ms)
         });
         found.await
     }

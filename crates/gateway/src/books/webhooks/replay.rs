@@ -124,6 +124,15 @@ impl Books {
         }
     }
 
+    /// Whether all webhooks that were taken between those times have been asked for again.
+    pub async fn were_all_replayed(&self, since_ms: u64, until_ms: u64) -> Result<bool, ApiError> {
+        let sql =
+            "SELECT 1 FROM webhooks WHERE taken_ms BETWEEN $1 AND $2 AND due_ms IS NULL LIMIT 1";
+        let mut session = self.database.read().await?;
+        let left = session.first::<()>(sql, vec![since_ms.into(), until_ms.into()]);
+        Ok(left.await?.is_none())
+    }
+
     /// Whether the webhook `id` has been asked for again since it was taken at `taken_ms`.
     pub async fn was_replayed_since(&self, id: &str, taken_ms: u64) -> Result<bool, ApiError> {
         let run = run_of(&mut self.database.read().await?, id).await?;

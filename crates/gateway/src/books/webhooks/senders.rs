@@ -1,11 +1,14 @@
 //! Which of the gateways on this database have a `[webhook]`. They share one cursor, so events are passed over only if none has.
 
 use trellis_books::DAY_MS;
+use trellis_books::rows::Events;
 
 use super::ROWS_AT_ONCE;
-use super::cursor::lock_cursor;
+use super::cursor::{lock_cursor, read_mark};
 use crate::books::Books;
-use crate::database::Result;
+use crate::books::spared::Spared;
+use crate::books::tables::decode;
+use crate::database::{Result, Session};
 
 /// Events are kept this long for a gateway that has a webhook and is down.
 const ABSENCE_MS: u64 = 7 * DAY_MS;
@@ -19,19 +22,22 @@ impl Books {
         lock_cursor(&mut session).await?;
         let sql = format!(
             "INSERT INTO webhook_senders VALUES ($1, $2)
-            ON CONFLICT (id) DO UPDATE SET seen_ms = $2 WHERE abs(webhook_senders.seen_ms - $2) > {RENEWAL_MS}"
+            ON CONFLICT (id) DO UPDATE SET seen_ms = $2 WHERE abs(webhook_senders.seen_ms - $2) > {RENEWAL_MS} RETURNING *"
         );
-        session
-            .execute(&sql, vec![gateway.into(), now_ms.into()])
+        let renewed = session
+            .query(&sql, vec![gateway.into(), now_ms.into()])
             .await?;
         let sql = "UPDATE webhook_cursor SET is_passing = 0 WHERE is_passing = 1";
         session.execute(sql, vec![]).await?;
-        session.commit().await
+        let spared = Vec::from_iter(renewed.into_iter().map(Spared::Sender));
+        self.database.commit_with_spare(session, &spared).await
     }
 
     /// For a `gateway` that has no webhook. Unless another has, whose name this returns, the events so far get none, but for those
     /// that a gateway which had one did not come to.
     pub async fn pass_over_events(&self, gateway: &str, now_ms: u64) -> Result<Option<String>> {
+        // It fails for books that are behind, which may yet learn of a sender.
+        drop(self.database.as_saved().read().await?);
         loop {
             let mut session = self.database.transaction().await?;
             let cursor = lock_cursor(&mut session).await?;
@@ -48,6 +54,11 @@ impl Books {
             {
                 return session.commit().await.map(|()| Some(sender));
             }
+            if was_sent_since(&mut session, cursor, now_ms).await? {
+                session
+                    .execute("UPDATE webhook_cursor SET is_passing = 0", vec![])
+                    .await?;
+            }
             let owed = "SELECT 1 FROM webhook_cursor WHERE is_passing = 0 AND ledger <= (SELECT MAX(ledger) FROM posted_events)";
             if session.first::<()>(owed, vec![]).await?.is_none() {
                 let sql = "UPDATE webhook_cursor SET is_passing = 1, ledger = COALESCE((SELECT MAX(ledger) FROM posted_events), 0) + 1
@@ -60,4 +71,19 @@ impl Books {
             session.commit().await?;
         }
     }
+}
+
+/// Whether the account's log tells of a recent sender that restored books have never heard of.
+async fn was_sent_since(session: &mut Session, cursor: u64, now_ms: u64) -> Result<bool> {
+    let marked = read_mark(session).await?.before.ledger;
+    let sql = "SELECT body FROM posted_events WHERE ledger >= $1 AND ledger < $2 ORDER BY ledger DESC LIMIT 1";
+    Ok(
+        match session
+            .first::<(String,)>(sql, vec![cursor.into(), marked.into()])
+            .await?
+        {
+            Some((body,)) => decode::<Events>(&body)?.close_time_ms + ABSENCE_MS > now_ms,
+            None => false,
+        },
+    )
 }

@@ -19,8 +19,7 @@ const GREETING: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PR
     CREATE TABLE IF NOT EXISTS bodies (id INTEGER PRIMARY KEY, text TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS batches (place INTEGER PRIMARY KEY, source TEXT NOT NULL, receipt TEXT NOT NULL, body INTEGER NOT NULL);
     CREATE INDEX IF NOT EXISTS batches_by_source ON batches (source, place);
-    CREATE TABLE IF NOT EXISTS erasures (
-        customer TEXT NOT NULL, ledger INTEGER NOT NULL, entry INTEGER NOT NULL, hash TEXT NOT NULL, PRIMARY KEY (customer, ledger));
+    CREATE TABLE IF NOT EXISTS erasures (customer TEXT NOT NULL, ledger INTEGER NOT NULL, PRIMARY KEY (customer, ledger));
     SELECT 'spare'";
 const READERS: usize = 3;
 

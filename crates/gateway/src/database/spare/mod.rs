@@ -7,12 +7,12 @@ mod file;
 #[cfg(test)]
 mod tests;
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 
 use serde::Serialize;
 use trellis_books::{DAY_MS, Id};
-use trellis_ledger::Hash;
 
 use self::file::SpareFile;
 use super::cell::Cell;
@@ -48,16 +48,11 @@ pub struct Batch {
     pub receipt: String,
 }
 
-/// An erasure that has been carried out in the file, and the audit log's last entry at that time.
-#[derive(Serialize, sqlx::FromRow)]
-pub struct Scrubbed {
+#[derive(PartialEq, Eq, Hash, Serialize, sqlx::FromRow)]
+pub struct Erasure {
     pub customer: String,
     #[sqlx(try_from = "Cell")]
     pub ledger: u64,
-    #[sqlx(try_from = "Cell")]
-    pub entry: u64,
-    #[sqlx(try_from = "Cell")]
-    pub hash: Hash,
 }
 
 /// SQL that adds the text `$1`.
@@ -145,20 +140,21 @@ impl Spare {
         self.execute(&sql, vec![Param::Text(text)]).await
     }
 
-    pub async fn scrubbed(&self) -> Result<Vec<Scrubbed>> {
-        self.query("SELECT * FROM erasures", vec![]).await
+    /// Those that have been carried out in the file.
+    pub async fn scrubbed(&self) -> Result<HashSet<Erasure>> {
+        Ok(HashSet::from_iter(
+            self.query("SELECT * FROM erasures", vec![]).await?,
+        ))
     }
 
-    pub async fn find_scrubbed(&self, customer: &str, ledger: u64) -> Result<Option<Scrubbed>> {
-        let sql = "SELECT * FROM erasures WHERE customer = $1 AND ledger = $2";
-        Ok(self
-            .query(sql, vec![customer.into(), ledger.into()])
-            .await?
-            .pop())
+    pub async fn has_scrubbed(&self, erasure: &Erasure) -> Result<bool> {
+        let sql = "SELECT 1 FROM erasures WHERE customer = $1 AND ledger = $2";
+        let params = vec![erasure.customer.as_str().into(), erasure.ledger.into()];
+        Ok(!self.query::<()>(sql, params).await?.is_empty())
     }
 
     /// First empties the file's log. It returns false, and notes nothing, if a reader still needs that.
-    pub async fn note_scrubbed(&self, erasures: &[Scrubbed]) -> Result<bool> {
+    pub async fn note_scrubbed(&self, erasures: &[Erasure]) -> Result<bool> {
         let note = async {
             let Some(mut session) = self.file.write().await? else {
                 return Ok(true);
