@@ -156,6 +156,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [reloading-and-deploying](reloading-and-deploying.md) | What SIGHUP reloads, and how the files that deploy a gateway are checked |
 | [reconciling-a-million](reconciling-a-million.md) | Ask a node about a thousand customers at once |
 | [the-present-and-grounds](the-present-and-grounds.md) | The writer refuses only from books that have a ledger from after the request, and checks again all that the caller went by |
+| [the-spare-copy](the-spare-copy.md) | Also write personal details and audit entries to a file in the gateway's folder, and put them back after a restore |
 | [telling-whole-books-from-half-a-restore](telling-whole-books-from-half-a-restore.md) | Keep a tally of each table, and use a database only while they match |
 | [lost-and-erased-details](lost-and-erased-details.md) | Personal details are present, lost or erased, and their type says which |
 | [the-keys-of-forms](the-keys-of-forms.md) | A form's idempotency key follows from what it orders |
@@ -545,7 +546,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [720](bug-720-dust-as-the-baton-refuses-a-funded-order.md) | Dust as the baton refuses a funded order |
 | [721](bug-721-a-url-used-up-allowances.md) | Whoever held a partner's URL could use up the sender's allowances |
 | [722](bug-722-a-struck-desk-prices-refunds.md) | A struck desk still priced refunds |
-| [723](bug-723-a-restore-drops-an-answered-replay.md) | A restore drops a replay that was answered (open) |
+| [723](bug-723-a-restore-drops-an-answered-replay.md) | A restore drops a replay that was answered |
 | [724](bug-724-a-revoked-certificate-passes-ready.md) | A revoked certificate passes ready |
 | [725](bug-725-a-retried-row-fails-at-its-first-lapse.md) | A retried row fails at its first lapse (open) |
 | [726](bug-726-a-restore-crosses-a-restart-that-it-was-not-given.md) | A restore crosses a restart that it was not given |
@@ -606,6 +607,24 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [900](bug-900-a-search-by-phone-finds-payments-to-other-people.md) | A search by phone number found payments to other people |
 | [901](bug-901-a-rebuild-erases-later-details.md) | A rebuild erases details from after an erasure |
 | [902](bug-902-an-erasure-takes-others-notes.md) | An erasure deletes a note about other people |
+| [1001](bug-1001-a-restored-payout-never-had-its-rows-screened.md) | A restored payout never had its rows screened |
+| [1002](bug-1002-a-late-cancellation-left-reviews-open.md) | A late cancellation left reviews open |
+| [1003](bug-1003-a-new-number-passed-for-one-sent-again.md) | A new number passed for one that was sent again |
+| [1041](bug-1041-this-and-all-later-replayed-nothing.md) | "This and all later" replayed nothing |
+| [1047](bug-1047-a-hung-desk-held-up-plain-rows.md) | A desk that hung held up rows that need none |
+| [1052](bug-1052-a-restored-twin-dropped-events.md) | After a restore, a twin with no webhook dropped the other's events |
+| [1053](bug-1053-stale-numbers-held-up-known-payees.md) | Stale numbers held up the rows for known payees |
+| [1120](bug-1120-a-restore-loses-details.md) | A restore lost personal details that were answered |
+| [1121](bug-1121-webhooks-changed-after-a-restore.md) | Webhooks changed after a restore |
+| [1122](bug-1122-a-credit-got-erased-details-back.md) | A credit that was under way at an erasure got its details back |
+| [1123](bug-1123-half-an-old-backup-passed-for-whole.md) | Half of a backup from 0.2.0 passed for whole books |
+| [1124](bug-1124-an-erasure-cancelled-payouts-without-the-scope.md) | An erasure cancelled payouts for a token that may not |
+| [1125](bug-1125-a-retry-paid-a-numbers-new-holder.md) | A retry paid a number's new holder |
+| [1126](bug-1126-good-events-waited-in-a-refused-batch.md) | Good events waited for minutes in a refused batch |
+| [1127](bug-1127-a-guess-at-an-erased-number.md) | A guess at an erased number can be tested (open) |
+| [1128](bug-1128-names-stay-in-notes.md) | An erasure left names and local numbers in notes |
+| [1129](bug-1129-an-erasure-takes-the-other-side.md) | An erasure took the other customer's side of a remittance |
+| [1130](bug-1130-no-end-to-lost-numbers.md) | Unknown numbers waited without end while details were lost |
 
 ## Superseded
 

@@ -12,4 +12,8 @@
 
 **Test.** `tests/gateway/the_right_payee.test.js`: "a held remittance is declined if its number changes hands meanwhile, and only then", and the next, for payouts.
 
-**What is left.** Details that were sent again after a restore first counted as a change of hands. The campaign of restores then saw an approved payout's rows declined wrongly, so such details now have no time. If a number changes hands during a hold, and a restore then loses the new holder's details, that holder is paid. That has no test. A mend to try is to date them by the ledger that recorded the lost ones.
+**After a restore.** The [spare copy](the-spare-copy.md) keeps the time. If that is lost too, the firm sends the details again. Counting that as a change of hands declined an approved payout's rows wrongly in the campaign of restores, and giving it no time paid new holders.
+So such details get the time of the ledger that recorded the lost ones, or the present one if the books have seen the number given up since (bug 1003). Their hash says that they were sent again, so a second restore does not take them for a change.
+
+**What is left.** With the copy lost, a new holder is still paid if both holders' details were lost and the number moves only as they are sent again, or if two such restores fall into one hold. Only a trace of the number in the ledger could show that, and no erasure would reach it.
+The tests are in `tests/gateway/details_outlast_a_restore.test.js`, and the one for this case is expected to fail.

@@ -1,4 +1,4 @@
-# Bug 419: a partner can rewrite a restored beneficiary (open)
+# Bug 419: a partner can rewrite a restored beneficiary (partly open)
 
 **Found by** an independent test of suspected faults.
 
@@ -6,7 +6,9 @@
 
 **Cause.** The sender's record has the hash of the details as they were sent. The name comes after that record, so nothing that outlasts a restore covers it.
 
-These mends were weighed, and none was built.
+**Fix.** The [spare copy](the-spare-copy.md) keeps the name, so restored books do not ask for it. That is tested in `tests/gateway/details_outlast_a_restore.test.js`.
+
+The fault stays if the copy is lost too. For that, these mends were weighed, and none was built.
 
 | Mend | What stands against it |
 | --- | --- |

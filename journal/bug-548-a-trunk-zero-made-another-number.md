@@ -9,6 +9,6 @@
 **The fix.** An import refuses a zero after the country code, and gives the number without it. Nine countries whose numbers can begin with a zero are excepted.
 The first attempt refused every such zero, and so the made-up numbers of the fault campaign. Now the zero must be set apart from the code, or be followed by at least nine digits.
 
-**The cost.** A shorter number that is written with no spaces still passes. So does any number that a back end sends to the API.
+**The cost.** A shorter number that is written with no spaces still passes. The API refuses such a number too, if it is new for the customer, and keeps those that it has.
 
-**The test.** `tests/gateway/files.test.js`, which failed before.
+**The test.** `tests/gateway/files.test.js` and `the_right_payee.test.js`, which failed before.

@@ -8,6 +8,6 @@
 
 **The fix.** A new payout's originator is checked as it will be sent. A payout pauses once all rows that are left have had, for 20 s, an error that cannot pass by itself, and its `delays` says which. No row fails, since a partner's word is unsigned when it turns a request away.
 
-**The cost.** Such a payout must be resumed. Its `pause_cause` is `requested`, since that record cannot grow. A desk that turns the sender away still only delays rows.
+**The cost.** Such a payout must be resumed. Its `pause_cause` is `requested`, since that record cannot grow. The same goes for a desk that turns the sender away, which the first mend missed (bug 1054).
 
 **The test.** `tests/gateway/stuck_payouts.test.js`, which failed before.

@@ -1,4 +1,4 @@
-# Bug 623: a payee's new number stops a restored payout (open)
+# Bug 623: a payee's new number stops a restored payout (partly open)
 
 **Who found it.** An independent test of restores.
 
@@ -6,7 +6,9 @@
 
 **The cause.** The rows' hash covers the ids to which the numbers led when the payout was ordered.
 
-**What was tried.** A guess at those ids is safe, since only a right one gives the hash. So the gateway tried each number's former holder, from `personal_details`. That failed, and was taken out: a save deletes a customer's former details,
+**The fix.** The [spare copy](the-spare-copy.md) keeps the rows, so no request need be sent again. That is tested in `tests/gateway/details_outlast_a_restore.test.js`. The fault stays if the copy is lost too.
+
+**What was tried for that.** A guess at those ids is safe, since only a right one gives the hash. So the gateway tried each number's former holder, from `personal_details`. That failed, and was taken out: a save deletes a customer's former details,
 so the books have forgotten the number by the time that they have caught up.
 
 **What is left to try.** Let the repeated request name the former holders' ids.

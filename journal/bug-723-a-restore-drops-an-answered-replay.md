@@ -1,10 +1,13 @@
-# Bug 723: a restore drops a replay that was answered (open)
+# Bug 723: a restore dropped a replay that was answered
 
-**Who found it.** An independent test of restores.
+**Found by** an independent test of restores.
 
-**How it shows.** A replay is answered with `count: 5` while the back end takes no calls. The gateway's database is then restored from just before. None of the five comes. Asking for the replay again sends them.
+**How it showed.** A replay was answered with `count: 5` while the back end took no calls. The database was restored from just before, and none of the five came.
 
-**The cause.** A replay is kept only in the database.
+**The cause.** A replay was kept only in the database, and the account's log said that all had been taken.
 
-**What was weighed.** Nothing was built. Posting ignores a delivery mark that goes back, but takes one with new exceptions, so a replay could be recorded as those. Restored books would then have to tell such an exception from an ordinary one
-whose event has been taken since, or they would send those again too. Exceptions are also ranges of events, and at most 128, while `since_ms` picks events by when they were taken.
+**The fix.** The [spare copy](the-spare-copy.md) keeps the ids that were asked for. Restored books make those due again once they have caught up. Recording a replay as exceptions to the delivery mark was rejected, since a mark has room for only 128.
+
+**What it costs.** A replay since the backup is made again even if it had been taken. One is still lost if the copy is (bug 1120).
+
+**The test** is "a replay that was answered still comes after a restore…", in `tests/gateway/details_outlast_a_restore.test.js`.

@@ -8,6 +8,8 @@
 
 **The fix.** The number becomes `(erased)`, as it does in a body.
 
-**What it costs.** Bob's entry no longer says whom it blocked. The log cannot tell who had a number when, since a `PUT` in it may have failed. The account's records still have the block.
+The log cannot tell who had a number when, since a `PUT` in it may have failed. So a change of controls by number gets a second entry, with the customer's id, which says who was blocked.
+
+**What it costs.** That entry. Older entries have none, but the account's records have their blocks.
 
 **The test** is "takes a number out of any path, and gives the erased customer no other's entries", in `tests/gateway/erasure.test.js`.

@@ -1,6 +1,6 @@
 # Bug 902: an erasure took a note about other people
 
-**Found by** an independent reading of the fix for bug K30. No release had this.
+**Found by** an independent reading of the fix for bug 1128. No release had this.
 
 **How it showed.** Erasing Maria Lopez took out the note "Maria Santos pays her landlord Jose Lopez".
 

@@ -510,4 +510,7 @@ the open reviews must be credits to the one customer who is ever blocked, and th
 
 After that reading, `an_erasure_also_erases_from_a_restored_backup_and_spares_later_details` went back to its assertion of 0.2.0, that the details are gone. It had been
 tightened to "noted as erased", which never passed: a customer's own name and number are deleted as replaced, and no record names them afterward. Nobody else has checked that.
-To note them as erased too, `books/saving.rs` would have to erase before it follows the changed profiles. That is left to try.
+`books/saving.rs` now erases before it follows the changed profiles, and the test has the stricter assertion again.
+
+With [the spare copy](the-spare-copy.md), a restore of the database alone loses no details. The tests of lost details must still lose them, so `SETBACKS` deletes the copy too, unless a test asks to keep it.
+So do the restores in `holds`, `decisions`, `stuck_payouts`, and the test of bug 849. No assertion changed.

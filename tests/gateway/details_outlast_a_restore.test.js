@@ -79,6 +79,14 @@ describe("with a spare copy", { concurrency: 3 }, () => {
     });
   }
 
+  knownBug(1120, test)("a name outlasts an image of the machine, which has the copy too", async (t) => {
+    const { north, backUp, get } = await open(t);
+    const restore = await backUp("an image of the machine");
+    await north.addCustomer("ann", { name: "Ann Lee" });
+    await restore();
+    assert.equal((await get("/v1/customers/ann")).name, "Ann Lee");
+  });
+
   test("a replay that was answered still comes after a restore, with the same words (bug 723)", async (t) => {
     const { north, east, backUp } = await open(t);
     const restore = await backUp();

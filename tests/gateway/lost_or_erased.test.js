@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { after, before, describe, test } from "node:test";
 
+import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { stallScreening } from "./partner_firms.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
@@ -210,6 +211,23 @@ test("a credit that was under way at an erasure gets no details back after a res
   await restore().then(() => north.ready());
   await eventually("nothing is left to fetch", async () => (await north.database.query("SELECT 1 FROM recalls")).length === 0);
   assert.deepEqual(await north.database.query("SELECT details FROM personal_details"), before);
+});
+
+knownBug(1127, test)("a repeated key does not tell whether a guess at an erased number is right", async (t) => {
+  const { north, erase } = await open(t);
+  await Promise.all([north.addCustomer("ann", { phone: PHONE }), allIsScreened(north)]);
+  const pay = async (to) => (await north.settle("/v1/payments", usd("shop", to, "1"), { key: "once" })).code;
+  await pay(PHONE);
+  await erase("ann");
+  assert.equal(await pay(PHONE), await pay("+254700000002"));
+});
+
+knownBug(1128, test)("an erasure takes a nickname out of a note about somebody else", async (t) => {
+  const { north, erase } = await open(t);
+  await north.addCustomer("ann", { name: "Wanjiru Kamau" });
+  await north.send("PUT", "/v1/reviews/none/decision", { allow: false, note: "He is Shiru's brother" });
+  await erase("ann");
+  assert.doesNotMatch(JSON.stringify(await north.database.query("SELECT detail FROM audit")), /Shiru/);
 });
 
 test("no byte of an erased name or number stays in SQLite's files (bug 709)", async (t) => {

@@ -8,6 +8,7 @@ import { json } from "node:stream/consumers";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { knownBug } from "../known_bugs.js";
 import { Firm, http } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 import { cloneOf, loseSpare, whileStopped } from "./setbacks.js";
@@ -175,6 +176,23 @@ describe("webhooks", { concurrency: true }, () => {
       const reply = await http(`${firm.gateways[0].url}/office/webhooks/replay?id=${id}`, { method: "POST", headers, body: `webhook=${id}&taken_ms=${taken_ms}` });
       assert.equal(reply.headers.location, `/office/webhooks?replayed=${count}`);
     }
+  });
+
+  test("in a batch that is being halved are put off no longer each time (bug 1126)", async () => {
+    const firm = await open("north", "halved", { batchSize: 500 });
+    firm.receiver.answer = (event) => (summary(event) === "transfer.received 2.00" ? 422 : 204);
+    const orders = Array.from({ length: 250 }, (_, place) => ({ key: `key-${place}`, payment: { from: "ann", to: "bea", amount: place === 200 ? "2" : "1", asset: "USD" } }));
+    await firm.call("POST", "/v1/orders", { orders });
+    await eventually("only that one is left", () => firm.receiver.events.size === 500);
+  });
+
+  knownBug(1126, test)("that were taken are marked so, however many others are refused", async () => {
+    const firm = await open("north", "refusing");
+    firm.receiver.answer = ({ type }) => (type === "transfer.received" ? 422 : 204);
+    await Promise.all(Array.from({ length: 130 }, () => pay(firm, 1)));
+    await eventually("the others are taken", async () => (await pending(firm)) === 130);
+    const last = await eventually("a mark lists all that it can", async () => (await marks(firm)).findLast(({ but }) => but.length >= 128));
+    assert.equal(last.but.length, 130);
   });
 
   test("are replayed from a row on, though that row has just been replayed alone (bug 1041)", async () => {

@@ -1,4 +1,4 @@
-# Bug K9: an erasure took the other customer's side of a remittance
+# Bug 1129: an erasure took the other customer's side of a remittance
 
 **Found by** reading the journal of bug 195.
 

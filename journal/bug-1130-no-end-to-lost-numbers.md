@@ -1,4 +1,4 @@
-# Bug K39: unknown numbers waited without end while details were lost
+# Bug 1130: unknown numbers waited without end while details were lost
 
 **Found by** reading the journal.
 
@@ -6,7 +6,7 @@
 
 **The cause.** The number could be that customer's. A `PUT` with `null`, or an erasure, already ended that, but nothing said so.
 
-**The fix.** The error and the guide say it, and a customer who has lost only its name holds up no number. The wait stays until the firm acts, since a final answer could be wrong. A lying node that delays refusals (bug 180) is not touched.
+**The fix.** The [spare copy](the-spare-copy.md) keeps most restores from losing any. For the others, the error and the guide say it, and a customer who has lost only its name holds up no number. The wait stays until the firm acts, since a final answer could be wrong. A lying node that delays refusals (bug 180) is not touched.
 
 **What it costs.** Nothing.
 

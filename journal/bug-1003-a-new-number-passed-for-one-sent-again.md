@@ -1,0 +1,13 @@
+# Bug 1003: a new number passed for one that was sent again
+
+**Found by** an independent test of a recorded cluster.
+
+**How it showed.** A restore had lost Cy's name. Later a remittance to Bea's number was held, the number went to Cy, and Cy was paid.
+
+**The cause.** Whatever replaced lost details counted as the same details.
+
+**The fix.** While any details are lost, the books note when numbers are given up, under 24 bits of a hash. A number that was given up after the lost details were recorded has changed hands. See also [bug 309](bug-309-a-held-remittance-paid-the-next-holder.md).
+
+**What it costs.** Up to four statements in a save that changes customers.
+
+**The test** is "a held remittance pays no new holder of its number…", in `tests/gateway/details_outlast_a_restore.test.js`.

@@ -1,0 +1,15 @@
+# Bug 1052: after a restore, a twin with no webhook dropped the other's events
+
+**Found by** an independent test of webhooks.
+
+**How it showed.** The database was emptied, and the twin with no `[webhook]` started first. Five events that waited were never sent.
+
+**The cause.** The list of senders of bug 326 was lost with the database.
+
+**The fix.** The [spare copy](the-spare-copy.md) keeps that list. Nothing is passed over before the books have caught up, and a delivery mark for events of the last 7 days that the books have not come to also shows a sender.
+
+**What it costs.** Books that are rebuilt within 7 days of removing the last webhook queue the events since.
+
+**What is left.** A sender that has written no mark yet, which takes 10 s from its first event, is unknown to a twin with another folder.
+
+**The test** is in `tests/gateway/webhooks.test.js`, and names this bug.
