@@ -612,6 +612,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1003](bug-1003-a-new-number-passed-for-one-sent-again.md) | A new number passed for one that was sent again |
 | [1041](bug-1041-this-and-all-later-replayed-nothing.md) | "This and all later" replayed nothing |
 | [1047](bug-1047-a-hung-desk-held-up-plain-rows.md) | A desk that hung held up rows that need none |
+| [1050](bug-1050-a-frozen-twin-kept-a-poolers-connections.md) | A frozen twin kept all of a pooler's connections |
 | [1052](bug-1052-a-restored-twin-dropped-events.md) | After a restore, a twin with no webhook dropped the other's events |
 | [1053](bug-1053-stale-numbers-held-up-known-payees.md) | Stale numbers held up the rows for known payees |
 | [1120](bug-1120-a-restore-loses-details.md) | A restore lost personal details that were answered |

@@ -97,3 +97,18 @@ test("books that are rebuilt on the same chain lose no answer and no name", asyn
     assert.deepEqual(firm.receiver.faults, []);
   });
 });
+
+test("a gateway that freezes while it reads keeps none of a pooler's connections (bug 1050)", async (t) => {
+  const database = await startPostgres(site, "frozen-books");
+  const firm = new Firm(site, network, "north", database, { folder: "frozen" });
+  await firm.setUp([]);
+  t.after(() => firm.gateways[0].kill());
+  const sessions = (condition) => database.query(`SELECT pid FROM pg_stat_activity WHERE ${condition}`);
+  const locking = database.execute("LOCK posted_payouts; SELECT pg_sleep(600)").catch(() => {});
+  const { pid } = await eventually("the table is locked", async () => (await sessions("wait_event = 'PgSleep'"))[0]);
+  firm.send("GET", "/v1/payouts").catch(() => {});
+  await eventually("a read waits", async () => (await sessions("wait_event = 'relation'")).length > 0);
+  firm.gateways[0].signal("SIGSTOP");
+  await Promise.all([database.execute(`SELECT pg_cancel_backend(${pid})`), locking]);
+  await eventually("its transactions have ended", async () => (await sessions("xact_start IS NOT NULL AND backend_type = 'client backend' AND pid <> pg_backend_pid()")).length === 0);
+});

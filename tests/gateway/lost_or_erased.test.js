@@ -196,7 +196,7 @@ test("a credit that was under way at an erasure gets no details back after a res
   const firms = [["north", {}], ["east", {}], ["south", { remittances: 'desk_customer = "desk"', screens: true }]].map(([name, options]) => new Firm(annex, network, name, sqliteFile(annex, name), options));
   const [north, east, south] = firms;
   await Promise.all(firms.map((firm) => firm.setUp(firms)));
-  await Promise.all([north.addCustomer("bea", { phone: PHONE }), east.addCustomer("eve", {}, { USD: "1" }), south.addCustomer("desk", {}, { KES: "100" })]);
+  await Promise.all([north.addCustomer("bea", { phone: PHONE }), east.addCustomer("eve", {}, { USD: "1" }), south.addCustomer("desk", {}, { KES: "10000" })]);
   await Promise.all([south.call("PUT", "/v1/rates/USD/KES", { rate: "100" }), allIsScreened(south)]);
   const [restore, asked] = [await SETBACKS["a backup"](north), stallScreening(south, "payment.proposed")];
   const sent = east.settle("/v1/remittances", usd("eve", "bea", "1", { firm: "north", desk: "south", payee_asset: "KES", details: { purpose: "Secret" } }));
@@ -204,7 +204,8 @@ test("a credit that was under way at an erasure gets no details back after a res
   await eventually("north has authorized it", async () => (await north.database.query("SELECT 1 FROM posted_transfers")).length > 0);
   await north.settle("/v1/customers/bea/erasure", {});
   allow();
-  await Promise.all([sent, north.receiver.expect("remittance.received", () => true)]);
+  assert.equal((await sent).status, "confirmed");
+  await north.receiver.expect("remittance.received", () => true);
   // On a slow machine the authorization lapses, and the next one rightly has details.
   const before = await north.database.query("SELECT details FROM personal_details");
   north.receiver.mayDiffer = () => true;

@@ -9,15 +9,19 @@ import { read, steer, until, untilItIs } from "./payouts.js";
 import { Site, eventually, sqliteFile, startNetwork, trellis } from "./processes.js";
 import { loseSpare, whileStopped } from "./setbacks.js";
 
-let site, network;
+let sites = [], network, firms = 0;
 
 before(async () => {
-  site = await Site.open();
-  network = await startNetwork(site, { charter: { ledger_ms: 0 } });
+  // One has too few ports for all the firms.
+  sites = [await Site.open(), await Site.open()];
+  network = await startNetwork(sites[0], { charter: { ledger_ms: 0 } });
 });
-after(() => site?.close());
+after(() => Promise.all(sites.map((site) => site.close())));
 
-const firmOf = (name, folder, options) => new Firm(site, network, name, sqliteFile(site, folder), { folder, ...options });
+function firmOf(name, folder, options) {
+  const site = sites[firms++ % sites.length];
+  return new Firm(site, network, name, sqliteFile(site, folder), { folder, ...options });
+}
 
 /** Its partner south is its desk, and is never started. */
 async function payer(folder, options, partners = []) {

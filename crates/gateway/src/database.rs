@@ -49,6 +49,8 @@ const BY_INDEX: &str = "SET LOCAL enable_seqscan = off; SET LOCAL enable_hashjoi
 const FOR_WRITING: &str = "SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off';
     SET LOCAL idle_in_transaction_session_timeout = '5s'; SET LOCAL tcp_user_timeout = '10s'; SET LOCAL client_min_messages = warning;
     SET LOCAL trellis.is_gateway = on";
+/// Nor may one that freezes while it reads keep all of a pooler's connections.
+const SHORT_READ: &str = "SET LOCAL idle_in_transaction_session_timeout = '5s'; ";
 const BEGIN_SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 const POSTGRES_GREETING: &str = "SELECT extract(epoch FROM pg_postmaster_start_time())::text WHERE current_setting('transaction_read_only') = 'off'";
 const SQLITE_GREETING: &str = "PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA foreign_keys = ON; PRAGMA cache_size = -65536; PRAGMA journal_mode = WAL";
@@ -457,8 +459,13 @@ impl Database {
         time_limit: Duration,
         reads_promise: bool,
     ) -> Result<(Session, Option<u64>)> {
+        let patience = if time_limit < REPORT_TIME {
+            SHORT_READ
+        } else {
+            ""
+        };
         let begin = match self.is_postgres() {
-            true => format!("{BEGIN_SNAPSHOT}; {settings}{}", self.condition()),
+            true => format!("{BEGIN_SNAPSHOT}; {patience}{settings}{}", self.condition()),
             false => "BEGIN".into(),
         };
         let since_ms = self.freshness.close_time_ms();

@@ -141,7 +141,9 @@ impl Pass<'_> {
             Spared::Details(it) => (it.id, [Some(&it.customer), it.other_customer.as_ref()]),
             Spared::Erased(it) => (it.id, [it.customer.as_ref(), None]),
             Spared::Beneficiary(it) => (it.id, [Some(&it.customer), it.other_customer.as_ref()]),
-            Spared::Audit(_) | Spared::Offers(_) | Spared::Replay(_) => return None,
+            Spared::Audit(_) | Spared::Offers(_) | Spared::Replay(_) | Spared::Sender(_) => {
+                return None;
+            }
         };
         (customers
             .into_iter()
