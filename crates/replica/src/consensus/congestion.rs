@@ -228,3 +228,28 @@ impl Congestion {
             && took_ms > self.latency_ms + self.step_ms(view) / 2
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_node::TestNode;
+
+    const LATENCY_MS: u64 = 600;
+
+    fn aim_ms(node: &TestNode, lateness_us: u64) -> u64 {
+        let mut congestion = Congestion::new();
+        congestion.on_decided(LATENCY_MS);
+        (0..1_000).for_each(|_| congestion.on_tick(Duration::from_micros(lateness_us)));
+        congestion.aim_ms(&node.view())
+    }
+
+    #[test]
+    fn a_large_network_on_full_machines_keeps_slots_further_apart_than_they_take() {
+        let (small, mut large) = (TestNode::new(), TestNode::new());
+        large.use_forwarders();
+        assert!(aim_ms(&large, 1_500) > LATENCY_MS);
+        assert_eq!(aim_ms(&large, 20_000), CROWDED_INTERVAL_MS);
+        assert_eq!(aim_ms(&small, 20_000), LATENCY_MS);
+        assert_eq!(aim_ms(&large, 150), aim_ms(&small, 150));
+    }
+}

@@ -172,6 +172,16 @@ impl TestNode {
         *self = TestNode::start(state, store, self.now, Some(slot), Tuning::default());
     }
 
+    /// Restarts as a node of a large network.
+    pub fn use_forwarders(&mut self) {
+        let (state, store) = (self.view().state.clone(), self.store.clone());
+        let tuning = Tuning {
+            spread_from_nodes: 0,
+            ..Tuning::default()
+        };
+        *self = TestNode::start(state, store, self.now, None, tuning);
+    }
+
     /// `peer` says that it has applied this ledger.
     pub fn reach(&mut self, peer: &str, sequence: u64) {
         self.shared.peers_mut().reached(&key(peer), sequence);

@@ -1,0 +1,30 @@
+# Bug 1230: a large network on full machines had no slack for liars
+
+**Who found it.** A run of the full-size workloads on release 0.2.0, with all 137 nodes on one machine of 32 cores.
+
+**How it showed.** At 6,000 payments a second, with four lying firms, the p99 passed 5 s in every run.
+
+**The cause.** Most of a large network's work goes by the ledger, and not by the payment. Nodes space their slots by how late their threads wake, but never further apart than a slot takes.
+That loop settled with the processors full: about three ledgers a second, and 27 cores for the nodes. Whatever liars or returning nodes added went into queues.
+
+**The fix.** In a network that is large enough for forwarders (24 nodes), lateness counts three times in the timeouts, and six times in the interval. It can put slots 0.9 s apart even if each takes less.
+Only timers change, and no rule of agreement. Smaller networks are unchanged.
+
+**The runs.** Each pair ran in turn, three times with fresh seeds, on 32 cores that ran nothing else, with `--wallets 0.03`. None had a violation. The figures are each run's worst p99 of a phase, in seconds.
+
+| Workload | Before | A threefold brake alone | The fix |
+| --- | --- | --- | --- |
+| `peak-liars.toml --time 0.35` | 10.4, 6.1, 5.1 | 4.8, 3.7, 3.9 | |
+| Mean sync, ms | 20, 15, 4 | 4, 11, 3 | |
+| `peak-faults.toml --time 0.2` | | 3.1, 2.3, 3.5 | 4.4, 2.8, 2.5 |
+| Mean sync, ms | | 8, 7, 12 | 8, 7, 7 |
+| The nodes' cores in those runs | | 24.5, 24.0, 24.0 | 21.9, 22.0, 22.0 |
+
+The host withheld some processor time in the run with 10.4 s. The two variants' waits cannot be told apart, so the one that leaves two more cores was taken.
+
+**The cost.** On full machines the median rises by about 0.1 s.
+
+**What is left.** The worst firm's p99 is still 6 to 10 s as a flood ends, with the threefold brake. The slowest payments take 10 s while the busiest firm's nodes catch up, since their clients try those first.
+The workloads have not been run at their full length, or with 30 million wallets.
+
+**The test.** `a_large_network_on_full_machines_keeps_slots_further_apart_than_they_take`. Only the benchmark shows the waits.
