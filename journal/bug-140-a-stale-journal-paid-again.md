@@ -1,6 +1,6 @@
 # Bug 140: a journal that was restored or cleared paid again, and two journals confirmed two orders with one payment
 
-**Mended,** with the limits in [the book](../docs/building.md#a-journal-that-is-behind).
+**Mended,** with the limits in [the book](../docs/building.md#a-journal-that-is-behind). [Bug 1101](bug-1101-a-restored-journal-paid-again.md) has since replaced the lease.
 
 **The cause.** Nothing that a wallet signed depended on its journal being current. It listed outputs at a node and spent the largest, so a
 journal that had never heard of a key paid it afresh. And a payment's id came from its contents, so two journals could sign the same bytes.

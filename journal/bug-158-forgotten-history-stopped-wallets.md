@@ -16,6 +16,6 @@ The wallets read back to their last check, or to the beginning. So through such 
 A reading is blind if the journal has never been checked, no spend is in sight, and the key holds more than it has been seen to receive. The wallet then looks for a node
 with the whole history, and asks for a `resume` if there is none. A recorded spend in sight shows that the journal is no older than that, and a journal that has been checked usually has a baton.
 
-**What is left.** A key that paid away all that it had, longer ago than its nodes remember, looks new. So does a backup in an asset that it had never paid in. The book lists this.
+**What is left.** A key that paid away all that it had, longer ago than its nodes remember, looks new. So does a backup in an asset that it had never paid in. [Bug 1101](bug-1101-a-restored-journal-paid-again.md) has since mended both.
 
 **The test.** `forgotten_history_stops_no_wallet.test.js` gives a real node a budget of 1 MB. Both wallets failed before with `no_index`, except where a second node had the history.

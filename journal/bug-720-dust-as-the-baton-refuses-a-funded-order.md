@@ -1,13 +1,13 @@
-# Bug 720: dust as the baton refuses a funded order
-
-**Open.** No mend has been tried.
+# Bug 720: dust as the baton refused a funded order
 
 **Who found it.** An independent test of the wallets and the SDK.
 
-**How it shows.** A wallet that holds the amount says that it has too little.
+**How it showed.** A key held 0.01 and 100.00, and the least amount became 0.05. Paying 100.00 was refused.
 
-**Who is affected.** A key whose baton is below a least amount that was set later, if the change would be too small.
+**The cause.** The baton had to be an input, and could not come back as change.
 
-**The cause,** by reading: the baton must be an input. To leave it out would let a restored journal pay twice.
+**The fix.** While the baton is below the least amount, every payment also spends the oldest larger output, and the history is read at all nodes. A payment that cannot afford the baton then leaves it out, and still conflicts with any other.
 
-**The test.** `tests/open-bugs/clients/bug_720_dust_as_the_baton_refuses_a_funded_order.py`, which is expected to fail.
+**The cost.** One more input, until a payment has spent that baton.
+
+**The test.** `tests/wallets/an_issuer_can_draft_under_a_least_amount.test.js`.

@@ -1,13 +1,13 @@
-# Bug 724: a revoked certificate passes ready
-
-**Open.** No mend has been tried.
+# Bug 724: a revoked certificate passed `/ready`
 
 **Who found it.** An independent test of faults that readers of the code had suspected.
 
-**How it shows.** All remittances stop, while `/ready` passes.
+**How it showed.** A firm replaced its admin key. All its remittances stopped, while `/ready` passed.
 
-**Who is affected.** A firm that has replaced its admin key.
+**The cause.** `/ready` looked only at the certificate's expiry.
 
-**The cause,** by reading: `/ready` does not ask whether the certificate's signer is still the firm's admin.
+**The fix.** It makes the check that partners make. A firm that was expelled stays ready, since it must still pay its customers out.
 
-**The test.** `tests/open-bugs/suspects/bug_724_a_revoked_certificate_passes_ready.py`, which is expected to fail.
+**The cost.** A load balancer takes such a gateway out until it is certified again, so do that together with the change of key.
+
+**The test.** `tests/gateway/lost_and_replaced_keys.test.js`.

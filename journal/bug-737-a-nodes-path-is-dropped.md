@@ -10,5 +10,6 @@
 
 **The test.** `tests/operating/ordinary-mishaps-lose-nothing.test.js`, which fails on release 0.2.0.
 
-**What is left.** The first case still fails in one half, for another cause. `trellis wallet` pays at the nodes that `wallet connect` saved, and does not read `TRELLIS_NODE`.
-`tests/open-bugs/connectors/bug_737_a_nodes_path_is_dropped.py` shows that, and is expected to fail.
+**The other half.** `trellis wallet` pays at the nodes that `wallet connect` saved, and did not read `TRELLIS_NODE`. It now pays nothing while that variable has a path, or names a node
+that answers for another network. That costs one request, of at most 2 s. Paying at the named node instead would have left the wallet with one witness.
+The test is in `tests/wallets/a_wallet_pays_what_it_was_asked_on_its_own_network.test.js`.

@@ -1,14 +1,13 @@
-# Bug 842: a wallet confirms a payment that a restart gave up
-
-**Open.** No mend has been tried.
+# Bug 842: a wallet confirmed a payment that a restart gave up
 
 **Who found it.** An independent test of the operators' tools.
 
-**How it shows.** A wallet answers `confirmed` for a payment that the network has given up.
+**How it showed.** The same command said `confirmed` again after an unproved restart, and the payee had nothing.
 
-**Who is affected.** A wallet that paid in ledgers which an unproved restart lost.
+**The cause.** `pay` returned any recorded outcome.
 
-**The cause,** by reading: `pay` returns any recorded outcome, and the journal knows nothing of restarts. A mend would ask a node again about
-confirmations from before an installed restart.
+**The fix.** A record counts the restarts that the wallet had been given. If it has more now, it sends the same bytes again, and records that answer.
 
-**The test.** `tests/open-bugs/restarts/bug_842_a_wallet_confirms_a_payment_that_a_restart_gave_up.py`, which is expected to fail.
+**The cost.** One more submission, the first time that an older key is asked for. It needs a node that remembers the payment.
+
+**The test.** `tests/operating/a-wallet-forgets-what-a-restart-gave-up.test.js`, for both wallets.

@@ -2,8 +2,9 @@
 
 import type { LargestOutputs, Outcome } from "./api.js";
 import { TrellisError, check } from "./error.js";
-import { Guard } from "./guard.js";
+import { Guard, type Role } from "./guard.js";
 import type { History } from "./history.js";
+import type { PaymentRecord } from "./journal.js";
 import { addressOf } from "./keys.js";
 import type { Network } from "./network.js";
 import { PATIENCE_MS } from "./nodes.js";
@@ -15,15 +16,51 @@ import type { Standing } from "./standing.js";
 const LISTING_LIFE_MS = 30_000;
 const PROOFS_AT_ONCE = 8;
 
+export interface Want {
+  spend: bigint;
+  maxInputs: number;
+  maxChange: number;
+  isExchange: boolean;
+}
+
+export interface Reserved {
+  reservation: Reservation;
+  expiryMs: number;
+  /** Its payment must `follow`. */
+  follows: boolean;
+}
+
+/** A payment that is signed and reserved, and that nobody has seen or recorded. */
+interface Follower {
+  name: string;
+  record: PaymentRecord;
+  onLed(leader: string): void;
+}
+
+/** What an account needs of its wallet. */
+interface Sender {
+  /** Signs and sends a payment whose outputs are all change. */
+  payItself(reservation: Reservation, expiryMs: number): void;
+  /** Sees through the payments that an error left without an answer. Says whether there were any. */
+  resumeAbandoned(): Promise<boolean>;
+}
+
 export class Account {
   readonly purse = new Purse();
   readonly guard: Guard;
+  /** The next leader takes them all. */
+  readonly followers = new Set<Follower>();
+  /** The last payer read the history and became a follower, and the next was waiting already. */
+  #hasLooked = false;
   /** Payers are served in order, so that small payments cannot starve a large one. */
   #queue: Promise<unknown> = Promise.resolve();
   #waiting = 0;
   #wakes = 0;
   #onWake = () => {};
   #listAgainAtMs = 0;
+  #listings = 0;
+  /** The URL of the node that gave the listing. */
+  #lister = "";
   /** Where the listing goes on. */
   #cursor: string | null = null;
   #lastListed: Coin | undefined;
@@ -38,73 +75,117 @@ export class Account {
     readonly asset: number,
     history: History,
     standing: Standing,
-    /** Sees through the payments that an error left without an answer. Says whether there were any. */
-    private readonly resumeAbandoned: () => Promise<boolean>,
+    private readonly sender: Sender,
   ) {
     this.guard = new Guard(network, owner, asset, this.purse, history, standing);
   }
 
-  /** Sets outputs aside. Where that would take too many, it hands some to `merge` first. */
-  reserve(
-    need: { spend: bigint; least: bigint; maxInputs: number; maxChange: number },
-    merge: (reservation: Reservation, expiryMs: number) => void,
-  ): Promise<{ reservation: Reservation; expiryMs: number }> {
+  /** Sets outputs aside for an order. Where that would take too many, it has some merged first. */
+  reserve(want: Want): Promise<Reserved> {
+    this.#waiting++;
+    return this.#inTurn(() => this.#reserve(want).finally(() => this.#waiting--));
+  }
+
+  /** Leaves a signed payment to the next leader, and gives that one's name. After an error, no leader has it or will. */
+  async follow(name: string, record: PaymentRecord): Promise<string> {
+    let follower!: Follower;
+    const led = new Promise<string>((onLed) => this.followers.add((follower = { name, record, onLed })));
+    this.#wake();
+    // By this turn the orders that were waiting have had theirs. If none has led, the baton goes alone.
+    const escort = async () => {
+      while (this.followers.has(follower)) {
+        const { expiryMs, role, wakes } = await this.#look();
+        if (role.baton) this.#escort(role.baton, expiryMs);
+        else if (this.followers.has(follower)) await this.#awaitChange(role, wakes);
+      }
+      return led;
+    };
+    return Promise.race([led, this.#inTurn(escort)]).catch((error) =>
+      this.followers.delete(follower) ? Promise.reject(error) : led,
+    );
+  }
+
+  /** The network's least amount of an output. */
+  get least(): bigint {
+    return BigInt(this.network.rulebook.junk.min_amounts[this.asset] || 1);
+  }
+
+  #inTurn<T>(work: () => Promise<T>): Promise<T> {
+    const turn = this.#queue.then(work);
+    this.#queue = turn.catch(() => {});
+    return turn;
+  }
+
+  async #reserve({ isExchange, ...want }: Want): Promise<Reserved> {
     // Issuing spends an output too, so an issuer that spent its last could never issue again.
     const { issuer } = this.network.rulebook.assets[this.asset]!;
     const keep = issuer.need === 1 && issuer.keys.map(addressOf).includes(this.owner) ? 1n : 0n;
-    const takeTurn = async () => {
-      await this.guard.outwaitFollowers();
-      for (let hasListed = false, hasDoubted = false; ;) {
-        const expiryMs = await this.network.expiryMs();
-        if (this.#isDoubted || performance.now() >= this.#listAgainAtMs) {
-          await this.#list();
-          hasListed = true;
-        }
-        const wakes = this.#wakes;
-        const { kind, baton } = await this.guard.role(expiryMs);
-        // A listing without the baton is stale or false, so the next node gets one try.
-        if (!hasDoubted && baton && this.purse.misses(baton)) {
-          hasDoubted = true;
-          this.doubt();
-          continue;
-        }
-        const whole = { ...need, keep, baton, waiting: this.#waiting };
-        let choice: Choice = { kind: "wait" };
-        if (kind === "leader" || kind === "follower") choice = this.purse.choose(whole, performance.now());
-        else if (kind === "empty_handed" && this.purse.inFlight === 0) choice = { kind: "short", available: 0n };
-        if (choice.kind === "wait") {
-          if (kind === "waiting" && (await this.resumeAbandoned())) continue;
-          if (wakes === this.#wakes) await new Promise<void>((resolve) => (this.#onWake = resolve));
-        } else if (choice.kind === "list_more") {
-          await this.#listMore();
-        } else if (choice.kind === "short") {
-          // If it has the amount itself, what it lacks is enough for change.
-          const needed = choice.available < need.spend ? need.spend + keep : totalOf(whole);
-          const message = `the wallet needs ${needed} units of asset ${this.asset} but has ${choice.available}`;
-          if (hasListed) throw new TrellisError("insufficient", message);
-          this.#listAgainAtMs = 0;
-        } else {
-          const isBusy = this.#waiting > 1 || this.purse.inFlight > 0;
-          const reservation = choice;
-          this.purse.reserve(reservation);
-          if (baton) {
-            await this.guard
-              .lead(expiryMs, isBusy)
-              .catch((error) => (this.release(reservation), Promise.reject(error)));
-          }
-          if (choice.kind === "spend") return { reservation: choice, expiryMs };
-          merge(choice, expiryMs);
-        }
+    await this.guard.outwaitFollowers();
+    for (let listings = this.#listings, hasDoubted = false; ;) {
+      const { expiryMs, role, wakes } = await this.#look();
+      const [{ kind, baton }, nowMs] = [role, performance.now()];
+      // A listing without the baton is stale or false, so the next node gets one try.
+      if (!hasDoubted && baton && this.purse.misses(baton)) {
+        hasDoubted = true;
+        this.doubt();
+        continue;
       }
-    };
-    this.#waiting++;
-    const turn = this.#queue.then(takeTurn).finally(() => this.#waiting--);
-    this.#queue = turn.catch(() => {});
-    return turn.catch(async (error) => {
-      // It may have been the last of a rush.
-      await this.restIfIdle();
-      throw error;
-    });
+      const need = { ...want, keep, least: this.least, waiting: this.#waiting };
+      // An order follows if another waits behind it to lead. An exchange always tries to, since the other party can hold it up.
+      const mayFollow = baton
+        ? baton.amount >= need.least && (isExchange || this.#waiting > 1)
+        : isExchange && kind === "waiting";
+      const following = mayFollow ? this.purse.spendSparing(baton, need, nowMs) : undefined;
+      let choice: Choice = following ?? (baton ? this.purse.choose({ ...need, baton }, nowMs) : { kind: "wait" });
+      if (kind === "empty_handed" && this.purse.inFlight === 0) choice = { kind: "short", available: 0n };
+      if (choice.kind === "spend") {
+        this.purse.reserve(choice);
+        this.#hasLooked = Boolean(following && baton) && this.#waiting > 1;
+        return { reservation: choice, expiryMs, follows: Boolean(following) };
+      } else if (choice.kind === "merge") {
+        this.purse.reserve(choice);
+        this.sender.payItself(choice, expiryMs);
+      } else if (choice.kind === "wait") {
+        // It may be their change that it waits for.
+        if (baton) this.#escort(baton, expiryMs);
+        await this.#awaitChange(role, wakes);
+      } else if (choice.kind === "list_more") {
+        await this.#listMore();
+      } else {
+        // If it has the amount itself, what it lacks is enough for change.
+        const needed = choice.available < need.spend ? need.spend + keep : totalOf(need);
+        const message = `the wallet needs ${needed} units of asset ${this.asset} but has ${choice.available}`;
+        if (this.#listings > listings) throw new TrellisError("insufficient", message);
+        this.#listAgainAtMs = 0;
+      }
+    }
+  }
+
+  /** What the payer whose turn it is goes by. */
+  async #look(): Promise<{ expiryMs: number; role: Role; wakes: number }> {
+    const expiryMs = await this.network.expiryMs();
+    if (this.#isDoubted || performance.now() >= this.#listAgainAtMs) await this.#list();
+    const [wakes, hasLooked] = [this.#wakes, this.#hasLooked];
+    this.#hasLooked = false;
+    return { expiryMs, wakes, role: await this.guard.role(this.least, hasLooked) };
+  }
+
+  async #awaitChange({ kind }: Role, wakes: number): Promise<void> {
+    if (kind === "waiting" && (await this.sender.resumeAbandoned())) return;
+    check(
+      kind !== "empty_handed" || this.purse.inFlight > this.followers.size,
+      "unavailable",
+      "no output is free to be the baton",
+    );
+    if (wakes === this.#wakes) await new Promise<void>((resolve) => (this.#onWake = resolve));
+  }
+
+  /** Gives any followers a leader that only passes the baton on. */
+  #escort(baton: Coin, expiryMs: number): void {
+    if (this.followers.size === 0) return;
+    const reservation = { coins: [baton], change: [baton.amount] };
+    this.purse.reserve(reservation);
+    this.sender.payItself(reservation, expiryMs);
   }
 
   /**
@@ -127,16 +208,6 @@ export class Account {
   /** Has the next payer ask for a new listing. */
   doubt(): void {
     this.#isDoubted = true;
-  }
-
-  /** These are in an exchange, so nobody is to wait for the baton if it is among them. */
-  lend(coins: Coin[]): void {
-    this.guard.lend(coins);
-    this.#wake();
-  }
-
-  async restIfIdle(): Promise<void> {
-    if (this.#waiting === 0 && this.purse.inFlight === 0) await this.guard.rest();
   }
 
   #wake(): void {
@@ -179,10 +250,11 @@ export class Account {
   async #list(): Promise<void> {
     this.purse.forgetFree();
     // The node that gave a false listing would only give it again.
-    if (this.#isDoubted) this.network.nodes.moveOn();
+    if (this.#isDoubted) this.network.nodes.movePast(this.#lister);
     [this.#cursor, this.#lastListed, this.#isDoubted, this.#listAgainAtMs] = [null, undefined, false, 0];
     await this.#listMore((await this.network.tip()).as_of);
     this.#listAgainAtMs = performance.now() + LISTING_LIFE_MS;
+    this.#listings++;
   }
 
   /** Adds the listing's next page to the free outputs. It should reflect at least `ledger`. */
@@ -204,10 +276,10 @@ export class Account {
       // The earlier pages are then not to be believed either, so the listing starts again at the node that answers.
       if (!goesOn) this.#listAgainAtMs = 0;
       check(goesOn, "unavailable", "its list of outputs goes round in a circle");
-      return { ...page, coins };
+      return { ...page, coins, url: node.url };
     });
     const { coins } = page;
-    this.#lastListed = coins.at(-1);
+    [this.#lastListed, this.#lister] = [coins.at(-1), page.url];
     this.purse.add(coins);
     const last = page.next && coins.at(-1);
     this.purse.unlisted = last ? { total: BigInt(page.remaining), largest: last.amount } : NONE_UNLISTED;

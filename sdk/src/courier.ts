@@ -6,35 +6,44 @@ import { type Answer, type ApiError, type Outcome, outcomeOf } from "./api.js";
 import { Hedging } from "./hedging.js";
 import { fateByInputs, forgotten } from "./lapse.js";
 import { type Node, type Nodes, Refusal, isForGood, sleep, unavailable } from "./nodes.js";
-import { decodePayment } from "./payment.js";
+import type { Notary, Tally } from "./notary.js";
+import { decodePayment, paymentId } from "./payment.js";
 
 /** How long a node holds its reply while a payment is pending. */
 const WAIT_MS = 10_000;
 const GAP_MS = 100;
 /** Even the largest payments then fit in a request's body. */
 const MAX_BATCH = 128;
+/** At each node. It allows one address only so many connections. */
+const RECEIPTS_AT_ONCE = 16;
 
 interface Parcel {
   bytes: Uint8Array;
   resolve(outcome: Outcome): void;
   reject(error: unknown): void;
-  /** By URL, the nodes that refuse even to look at it. */
+  /** By URL, the nodes that refuse even to look at it, or have no more to say. */
   refusals: Map<string, unknown>;
   /** The URLs of the nodes that have called it `unknown`. */
   unknownAt: Set<string>;
+  tally: Tally;
 }
 
 export class Courier {
   readonly #queue: Parcel[] = [];
   readonly #hedging = new Hedging();
+  /** By URL, the ends of the queues in which answers wait to be weighed. */
+  readonly #weighing = new Map<string, Promise<unknown>[]>();
   #isSending = false;
 
-  constructor(private readonly nodes: Nodes) {}
+  constructor(
+    private readonly nodes: Nodes,
+    private readonly notary: Notary,
+  ) {}
 
-  /** Sends the same bytes to one node after another until one gives a final answer, however long that takes. */
+  /** Sends the same bytes to one node after another until the notary believes a final answer, however long that takes. */
   deliver(bytes: Uint8Array): Promise<Outcome> {
     return new Promise((resolve, reject) => {
-      this.#queue.push({ bytes, resolve, reject, refusals: new Map(), unknownAt: new Set() });
+      this.#queue.push({ bytes, resolve, reject, refusals: new Map(), unknownAt: new Set(), tally: new Map() });
       if (!this.#isSending) void this.#drain();
     });
   }
@@ -76,7 +85,7 @@ export class Courier {
       const { bytes, refusals, unknownAt } = parcel;
       if (!refusals.has(node.url) && !unknownAt.has(node.url)) continue;
       const fate = await fateByInputs(node, decodePayment(bytes)).catch(() => "open");
-      if (fate === "expired" && open.delete(parcel)) parcel.resolve({ status: "expired" });
+      if (fate === "expired") await this.#weigh(node, open, parcel, { status: fate });
       if (fate === "all_spent" && unknownAt.has(node.url)) refusals.set(node.url, forgotten());
       if (refusals.size === nodeCount && open.delete(parcel)) {
         parcel.reject(unknownAt.size > 0 ? forgotten() : unavailable(refusals));
@@ -86,15 +95,14 @@ export class Courier {
   }
 
   async #offer(node: Node, open: Set<Parcel>, isRetry: boolean): Promise<void> {
-    const parcels = [...open];
+    const [parcels, weighed] = [[...open], new Map<Parcel, Promise<void>>()];
     const read = async (reply: Response) => {
       for await (const line of lines(reply)) {
         const { index, answer, error }: { index: number; answer?: Answer; error?: ApiError } = JSON.parse(line);
         node.noteLedger(answer?.as_of);
         const [parcel, outcome] = [parcels[index], answer && outcomeOf(answer)];
-        if (parcel && outcome && open.delete(parcel)) {
-          this.nodes.prefer(node.url);
-          parcel.resolve(outcome);
+        if (parcel && outcome) {
+          if (!weighed.has(parcel)) weighed.set(parcel, this.#weigh(node, open, parcel, outcome));
         } else if (error && !error.retry) {
           parcel?.refusals.set(node.url, new Refusal(error));
         } else if (answer?.status === "unknown") {
@@ -105,7 +113,25 @@ export class Courier {
     const body = new Uint8Array(concatBytes(...parcels.map((parcel) => parcel.bytes)));
     // An overloaded node then lets new payments go first.
     const retried = isRetry ? `&retried=${parcels.length}` : "";
-    await node.request(`/v1/submissions?wait_ms=${WAIT_MS}${retried}`, read, body, WAIT_MS);
+    await node
+      .request(`/v1/submissions?wait_ms=${WAIT_MS}${retried}`, read, body, WAIT_MS)
+      .finally(() => Promise.all(weighed.values()));
+  }
+
+  /** Ends the parcel, if the node's word can be believed. */
+  #weigh(node: Node, open: Set<Parcel>, parcel: Parcel, word: Outcome): Promise<void> {
+    const weigh = async () => {
+      if (!open.has(parcel)) return;
+      const id = paymentId(this.notary.network, decodePayment(parcel.bytes));
+      parcel.resolve(await this.notary.weigh(parcel.tally, node, id, word));
+      if (open.delete(parcel)) this.nodes.prefer(node.url);
+    };
+    const queues = this.#weighing.get(node.url) ?? Array(RECEIPTS_AT_ONCE).fill(Promise.resolve());
+    const weighed = queues[0].then(weigh).catch((doubt: unknown) => {
+      if (isForGood(doubt)) parcel.refusals.set(node.url, doubt);
+    });
+    this.#weighing.set(node.url, [...queues.slice(1), weighed]);
+    return weighed;
   }
 }
 

@@ -41,6 +41,13 @@ export class JournalBehind extends TrellisError {
   }
 }
 
+/** The nodes show a restart of the network that the connection was not given. */
+export class UnknownRestart extends TrellisError {
+  constructor(ledger: number) {
+    super("unproved", `the network was restarted in ledger ${ledger}; if you trust that, pass it in \`restarts\``);
+  }
+}
+
 export function check(holds: unknown, kind: ErrorKind, message: string): asserts holds {
   if (!holds) throw new TrellisError(kind, message);
 }

@@ -8,14 +8,16 @@ import type { Journal, PaymentRecord } from "./journal.js";
 import type { Network } from "./network.js";
 import { type Node, Refusal } from "./nodes.js";
 import { decodePayment, paymentId } from "./payment.js";
-import type { Baton } from "./standing.js";
+import type { Baton, Standing } from "./standing.js";
 
 /** Most checks find a payment or two since the last. */
 const FIRST_PAGE = 16;
 const PAGE = 1_000;
 
-/** What else one node must say, before its history is read. Its reads never go backward, so the history is no older. */
+/** What else a node must say, before its history is read. Its reads never go backward, so the history is no older. */
 export interface Also {
+  /** No baton guards the next payment, so the history alone must. All the nodes are then read, back to where they all last were. */
+  isThorough?: boolean;
   /** It must have a ledger that closed after this time. */
   closedAfterMs?: number;
   /** It is to list the oldest unspent outputs of this asset. */
@@ -31,12 +33,19 @@ export interface Findings {
   oldest: OutputInfo[];
   /** The batons that are spent, or that a node had made up. */
   goneBatons: Baton["coin"][];
-  /**
-   * The journal has never been checked, the key's money is older than all that the node remembers, and it has not paid since.
-   * So nothing tells a cleared journal from that of a key which has never paid.
-   */
-  isBlind: boolean;
+  /** The node has forgotten a time in which the key may have paid, or its history does not add up to the key's balances. */
+  isPartial: boolean;
+  /** The wallet has several nodes, and each has shown a whole history with nothing unrecorded. */
+  isUnanimous: boolean;
 }
+
+/** `isProved` says that a receipt proves the first of `unrecorded`. */
+type Reading = Pick<Findings, "asOf" | "unrecorded" | "isPartial"> & { isProved?: boolean };
+
+const isClean = ({ isPartial, unrecorded }: Reading) => !isPartial && unrecorded.length === 0;
+
+/** Of several nodes' readings, the highest counts. A payment that no receipt proves may be made up. */
+const rankOf = (it: Reading) => (it.isProved ? 3 : isClean(it) ? 2 : Math.min(1, it.unrecorded.length));
 
 interface Held {
   as_of: number;
@@ -49,8 +58,10 @@ interface Page {
   more: boolean;
 }
 
-function isForgotten(error: unknown): boolean {
-  return error instanceof Refusal && error.code === "no_index";
+function unlessForgotten<T>(reply: Promise<T>): Promise<T | undefined> {
+  return reply.catch((error) =>
+    error instanceof Refusal && error.code === "no_index" ? undefined : Promise.reject(error),
+  );
 }
 
 export class History {
@@ -61,31 +72,42 @@ export class History {
     private readonly network: Network,
     private readonly owner: string,
     private readonly journal: Journal,
+    private readonly standing: Standing,
+    /** The key has signed nothing before this time. */
+    private readonly keyMadeMs?: number,
   ) {}
 
-  /**
-   * Reads back to the ledger `checked`, so each stranger's dust is read once. It makes do with what a node remembers, unless
-   * that leaves it blind and another node has the rest.
-   */
-  async examine(checked: number, { closedAfterMs, oldestOf, batons = {} }: Also = {}): Promise<Findings> {
-    const base = `/v1/addresses/${this.owner}`;
-    const read = async (node: Node, mayBeShort: boolean) => {
+  /** Reads back to the ledger up to which the journal was last checked, so a stranger's dust is not read again and again. */
+  async examine({ isThorough, closedAfterMs, oldestOf, batons = {} }: Also): Promise<Findings> {
+    const { nodes, notary } = this.network;
+    const [base, since] = [`/v1/addresses/${this.owner}`, isThorough ? this.standing.witnessed : this.standing.checked];
+    const read = async (node: Node) => {
       if (closedAfterMs) {
         check((await node.get<Tip>("/v1/network")).close_time_ms > closedAfterMs, "unavailable", "it lags");
       }
       const listing = `${base}/outputs?asset=${oldestOf}&limit=${PAGE}`;
       const oldest = oldestOf === undefined ? [] : (await node.get<{ outputs: OutputInfo[] }>(listing)).outputs;
       const goneBatons = await this.#goneAmong(node, batons);
-      const found = await this.#read(node, checked).catch(async (error) => {
-        if (!mayBeShort || !isForgotten(error)) throw error;
-        // A node that keeps no indexes at all refuses this too.
-        return this.#read(node, checked, await node.get<Held>(`${base}/balances`));
-      });
+      const found = await this.#read(node, since);
       check(Number.isSafeInteger(found.asOf), "unproved", "its history names no ledger");
-      return { ...found, oldest, goneBatons };
+      return { ...found, oldest, goneBatons, url: node.url };
     };
-    const found = await this.network.nodes.ask((node) => read(node, true));
-    return found.isBlind ? this.network.nodes.ask((node) => read(node, false)).catch(() => found) : found;
+    const first = await nodes.ask(read);
+    if (first.isProved || (!isThorough && first.unrecorded.length === 0)) return { ...first, isUnanimous: false };
+    const others = await nodes.askTheOthers(first.url, notary.witnesses - 1, read);
+    const best = others.reduce((best, other) => (rankOf(other) > rankOf(best) ? other : best), first);
+    const clean = [first, ...others].filter(isClean).length;
+    // A ledger that one node makes up must not hide the history up to there.
+    const newest = others.length > 0 ? Math.max(since, ...others.map(({ asOf }) => asOf)) : Infinity;
+    return { ...best, asOf: Math.min(best.asOf, newest), isUnanimous: clean > 1 && clean === nodes.round().length };
+  }
+
+  /** Takes the history up to those findings for known. */
+  note({ asOf, isPartial }: Findings, { isThorough }: Also): void {
+    // It may go down, so that a ledger which a node made up does not hide the history for ever.
+    this.standing.checked = asOf;
+    if (isThorough) this.standing.witnessed = asOf;
+    this.standing.hasGap = !isThorough && (this.standing.hasGap || isPartial);
   }
 
   async #goneAmong(node: Node, batons: Record<number, Baton>): Promise<Baton["coin"][]> {
@@ -99,33 +121,58 @@ export class History {
     return gone;
   }
 
-  /** Given what the key `held` just before, it stops where the node's memory does. */
-  async #read(node: Node, checked: number, held?: Held): Promise<Omit<Findings, "oldest" | "goneBatons">> {
-    const isNew = (entry: HistoryEntry) => entry.ledger > checked;
-    // What the entries so far leave unexplained.
-    const older = new Map(held?.balances.map(({ asset, amount }) => [asset, BigInt(amount)]));
+  /** Reads the entries after the ledger `since`, as far as the node remembers them. */
+  async #read(node: Node, since: number): Promise<Reading> {
+    const [base, isNew] = [`/v1/addresses/${this.owner}`, (entry: HistoryEntry) => entry.ledger > since];
+    let held = since === 0 ? await node.get<Held>(`${base}/balances`) : undefined;
+    // What the key held, less what the entries so far account for.
+    const unexplained = new Map(held?.balances.map(({ asset, amount }) => [asset, BigInt(amount)]));
     let asOf: number | undefined;
     for (let query = `limit=${FIRST_PAGE}`, hasPaid = false; ;) {
-      let page: Page;
-      try {
-        page = await node.get<Page>(`/v1/addresses/${this.owner}/history?${query}`);
-      } catch (error) {
-        if (!held || !isForgotten(error)) throw error;
-        const hasOldMoney = [...older.values()].some((amount) => amount > 0n);
-        return { asOf: held.as_of, unrecorded: [], isBlind: checked === 0 && !hasPaid && hasOldMoney };
+      const page = await unlessForgotten(node.get<Page>(`${base}/history?${query}`));
+      asOf ??= page ? Number(page.as_of) : held && Number(held.as_of);
+      if (asOf === undefined) {
+        // This gives the ledger that the next try reflects. A node that keeps no indexes at all refuses it too.
+        held = { ...(await node.get<Held>(`${base}/balances`)) };
+        continue;
       }
-      asOf ??= page.as_of;
+      if (!page) return { asOf, unrecorded: [], isPartial: !(await this.#remembersEnough(node, hasPaid)) };
       const spends = page.entries.filter((it) => isNew(it) && it.movements.some(({ spent }) => BigInt(spent) > 0n));
       hasPaid ||= spends.length > 0;
       const unrecorded = await this.#lacking(spends.flatMap(({ payment }) => payment ?? []));
-      const last = page.entries.at(-1);
-      if (unrecorded.length > 0 || !page.more || !last || !isNew(last)) return { asOf, unrecorded, isBlind: false };
+      const lost = spends.find(({ payment }) => payment === unrecorded[0]);
+      if (lost) {
+        const proof = await this.network.notary.receipt(node, lost.payment!, lost.ledger).catch(() => undefined);
+        return { asOf, unrecorded, isPartial: false, isProved: Boolean(proof?.payment.signers.includes(this.owner)) };
+      }
       const counted = page.entries.filter((it) => held && it.ledger <= held.as_of);
-      for (const { asset, received } of counted.flatMap((it) => it.movements)) {
-        older.set(asset, (older.get(asset) ?? 0n) - BigInt(received));
+      for (const { asset, received, spent } of counted.flatMap((it) => it.movements)) {
+        unexplained.set(asset, (unexplained.get(asset) ?? 0n) - BigInt(received) + BigInt(spent));
+      }
+      const last = page.entries.at(-1);
+      if (!page.more || !last || !isNew(last)) {
+        return {
+          asOf,
+          unrecorded,
+          isPartial: since === 0 && [...unexplained.values()].some((amount) => amount !== 0n),
+        };
       }
       query = `cursor=${last.cursor}&limit=${PAGE}`;
     }
+  }
+
+  /**
+   * Whether a node that has forgotten old ledgers has all those in which a lost payment could be. `hasPaid` says that it shows
+   * a payment which the journal has, so that a journal which was never checked is no older than that.
+   */
+  async #remembersEnough(node: Node, hasPaid: boolean): Promise<boolean> {
+    const [{ checked, witnessed, hasGap }, madeMs] = [this.standing, this.keyMadeMs];
+    const known = hasGap ? witnessed : checked;
+    if (known === 0 && (hasPaid || madeMs === undefined)) return hasPaid;
+    const probe =
+      known === 0 ? `statement?from_ms=${madeMs}&to_ms=${madeMs}` : `history?order=oldest&cursor=${known}-0&limit=1`;
+    const reply = node.request(`/v1/addresses/${this.owner}/${probe}`, (reply) => reply.arrayBuffer());
+    return Boolean(await unlessForgotten(reply));
   }
 
   async #lacking(ids: Hex[]): Promise<Hex[]> {

@@ -12,6 +12,12 @@ export interface PaymentRecord {
   /** Another party has yet to sign, so this wallet cannot send it, and only watches for it. */
   isHalfSigned: boolean;
   outcome?: Outcome;
+  /** How many restarts of the network the wallet had been given when it learned the outcome. */
+  restarts?: number;
+  /** The key of the payment that must be confirmed before anyone sees this one. */
+  leader?: string;
+  /** Until it has an outcome: the records that have it as their leader, so that one write holds them all. */
+  followers?: [string, PaymentRecord][];
 }
 
 /**

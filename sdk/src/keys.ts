@@ -45,13 +45,17 @@ export class Key {
   readonly #seed: Uint8Array;
 
   /** `seed` is 32 secret bytes, as they are or in hexadecimal. */
-  constructor(seed: Uint8Array | Hex) {
+  constructor(
+    seed: Uint8Array | Hex,
+    /** When it was made. A new journal must see all that the key has ever paid, and with this, a node that has forgotten older ledgers will do. */
+    readonly madeMs?: number,
+  ) {
     this.#seed = typeof seed === "string" ? hex.decode(seed) : Uint8Array.from(seed);
     this.address = addressOf(hex.encode(ed25519.getPublicKey(this.#seed)));
   }
 
   static generate(): Key {
-    return new Key(crypto.getRandomValues(new Uint8Array(32)));
+    return new Key(crypto.getRandomValues(new Uint8Array(32)), Date.now());
   }
 
   /** Whoever has this has the money. */

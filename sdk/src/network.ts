@@ -6,10 +6,12 @@ import { Courier } from "./courier.js";
 import { check } from "./error.js";
 import { type Genesis, decodeGenesis, firstRulebook } from "./genesis.js";
 import { fateByInputs, forgotten } from "./lapse.js";
+import { updateMap } from "./maps.js";
 import { type Node, Nodes, sleep } from "./nodes.js";
+import { Notary, type Tally } from "./notary.js";
 import { Origins } from "./origins.js";
 import { type Payment, encodePayment } from "./payment.js";
-import { type MapChange, type MapStore, type Proved, type Receipt, type SealedRulebook, Verifier } from "./receipt.js";
+import { type MapStore, type Proved, type Receipt, type SealedMap, type SealedRulebook, Verifier } from "./receipt.js";
 import type { Rulebook } from "./rulebook.js";
 import type { Restart } from "./trust.js";
 
@@ -42,18 +44,22 @@ export class Network {
   /** How far this machine's clock was found to be ahead of the close times. */
   #leadMs = 0;
   #known: { sequence: number; rulebook: Rulebook };
-  #saved = { sequence: 0, done: Promise.resolve() };
+  #saved: { maps: SealedMap[]; done: Promise<void> };
 
   private constructor(
     readonly id: Hex,
     readonly genesis: Genesis,
     readonly firm: string,
     readonly nodes: Nodes,
+    readonly notary: Notary,
     private readonly verifier: Verifier,
+    /** How many restarts of the network it was given. */
+    readonly restarts: number,
     private readonly mapStore?: MapStore,
   ) {
-    this.courier = new Courier(nodes);
+    this.courier = new Courier(nodes, notary);
     this.origins = new Origins(genesis, nodes, (node, id, ledger) => this.#receiptAt(node, id, ledger));
+    this.#saved = { maps: verifier.maps, done: Promise.resolve() };
     this.#known = { sequence: 0, rulebook: firstRulebook(genesis) };
   }
 
@@ -65,12 +71,16 @@ export class Network {
       check(hash("genesis", bytes) === network, "unproved", "it belongs to another network");
       return decodeGenesis(bytes);
     });
+    const maps = await mapStore?.load();
+    const relyingOn = (name: string) => new Verifier(genesis, name, maps, restarts);
     return new Network(
       network,
       genesis,
       firm,
       nodes,
-      new Verifier(genesis, firm, await mapStore?.load(), restarts),
+      new Notary(genesis, nodes, relyingOn("")),
+      relyingOn(firm),
+      restarts?.length ?? 0,
       mapStore,
     );
   }
@@ -92,13 +102,18 @@ export class Network {
 
   /** Fetches the charter and the assets in force, with proof. Call it to learn of assets that were added since the genesis. */
   async updateRulebook(): Promise<Rulebook> {
-    const { header, rulebook } = await this.nodes.ask((node) => this.#rulebookAt(node)).finally(() => this.#saveMap());
+    const { header, rulebook } = await this.nodes
+      .askTheNewest(
+        (node) => this.#rulebookAt(node),
+        (sealed) => this.#stalledSince(sealed.header),
+      )
+      .finally(() => this.#saveMap());
     if (header.sequence > this.#known.sequence) this.#known = { sequence: header.sequence, rulebook };
     return this.rulebook;
   }
 
   async #rulebookAt(node: Node): Promise<SealedRulebook> {
-    await this.#updateMap(node);
+    await updateMap(node, this.verifier);
     const { sealed } = await node.get<{ sealed: SealedRulebook }>(`/v1/rulebook?firm=${this.firm}`);
     return { ...sealed, rulebook: this.verifier.verifyRulebook(sealed) };
   }
@@ -117,9 +132,14 @@ export class Network {
 
   /** From a node that is not stalled, if there is one. Later requests go to that node first. */
   tip(): Promise<Tip> {
-    const stalledSince = ({ close_time_ms }: Tip) =>
-      Date.now() - close_time_ms > this.#leadMs + STALE_MS ? close_time_ms : undefined;
-    return this.nodes.askTheNewest((node) => this.#tipAt(node), stalledSince);
+    return this.nodes.askTheNewest(
+      (node) => this.#tipAt(node),
+      (tip) => this.#stalledSince(tip),
+    );
+  }
+
+  #stalledSince({ close_time_ms }: { close_time_ms: number }): number | undefined {
+    return Date.now() - close_time_ms > this.#leadMs + STALE_MS ? close_time_ms : undefined;
   }
 
   /**
@@ -186,7 +206,7 @@ export class Network {
 
   /** Given the payment's `ledger`, the node needs no index. */
   async #receiptAt(node: Node, id: Hex, ledger?: number): Promise<Proved & { receipt: Receipt }> {
-    await this.#updateMap(node);
+    await updateMap(node, this.verifier);
     const query = `firm=${this.firm}&map_after=${this.verifier.sequence}${ledger ? `&ledger=${ledger}` : ""}`;
     const { receipt } = await node.get<{ receipt: Receipt }>(`/v1/payments/${id}/receipt?${query}`);
     const proved = this.verifier.verify(receipt);
@@ -199,29 +219,19 @@ export class Network {
   async verify(given: Receipt): Promise<Proved> {
     const receipt = structuredClone(given);
     try {
-      await this.nodes.ask((node) => this.#updateMap(node));
+      await this.nodes.ask((node) => updateMap(node, this.verifier));
       return this.verifier.verify(receipt);
     } finally {
       await this.#saveMap();
     }
   }
 
-  async #updateMap(node: Node): Promise<void> {
-    for (;;) {
-      const after = this.verifier.sequence;
-      const { changes } = await node.get<{ changes: MapChange[] }>(`/v1/trust/changes?after=${after}`);
-      // Another call may have gone ahead meanwhile.
-      for (const change of changes) if (change.header.sequence > this.verifier.sequence) this.verifier.follow(change);
-      if (this.verifier.sequence === after) return;
-    }
-  }
-
   /** One save at a time, so that an older map never overwrites a newer. */
   #saveMap(): Promise<void> {
     const save = async () => {
-      const { sequence, maps } = this.verifier;
-      if (sequence > this.#saved.sequence) await this.mapStore?.save(maps);
-      this.#saved.sequence = sequence;
+      const { maps } = this.verifier;
+      if (maps !== this.#saved.maps) await this.mapStore?.save(maps);
+      this.#saved.maps = maps;
     };
     return (this.#saved.done = this.#saved.done.then(save, save));
   }
@@ -256,12 +266,13 @@ export class Network {
 
   /** The fate of a payment that someone else may or may not send. */
   async watch(id: Hex, payment: Payment): Promise<Outcome> {
-    const forgottenAt = new Set<string>();
+    const [forgottenAt, tally]: [Set<string>, Tally] = [new Set(), new Map()];
     const look = async (node: Node): Promise<Outcome | undefined> => {
       const fate = await fateByInputs(node, payment);
       const answer = await node.get<Answer>(`/v1/payments/${id}`);
       if (fate === "all_spent" && answer.status === "unknown") forgottenAt.add(node.url);
-      return outcomeOf(answer) ?? (fate === "expired" ? { status: "expired" } : undefined);
+      const word = outcomeOf(answer) ?? (fate === "expired" ? { status: fate } : undefined);
+      return word && this.notary.weigh(tally, node, id, word);
     };
     while (forgottenAt.size < this.nodes.round().length) {
       for (const node of this.nodes.round()) {

@@ -143,9 +143,30 @@ export class Nodes {
     this.#nodes = [...this.#nodes.slice(place), ...this.#nodes.slice(0, place)];
   }
 
-  /** Has later requests begin at the next node. */
-  moveOn(): void {
-    this.prefer(this.#nodes[1 % this.#nodes.length]!.url);
+  /** Has later requests begin at the node after the one at `url`. */
+  movePast(url: string): void {
+    const place = this.#nodes.findIndex((node) => node.url === url);
+    this.prefer(this.#nodes[(place + 1) % this.#nodes.length]!.url);
+  }
+
+  /**
+   * The replies of the nodes other than the one at `url`. It waits some seconds until `enough` have come, and then a moment
+   * for the rest.
+   */
+  async askTheOthers<T>(url: string, enough: number, request: (node: Node) => Promise<T>): Promise<T[]> {
+    const [replies, over]: [T[], AbortController] = [[], new AbortController()];
+    const timers = [setTimeout(() => over.abort(), PATIENCE_MS / 2)];
+    const consult = async (node: Node) => {
+      const reply = await request(node.until(over.signal));
+      if (replies.push(reply) === enough) timers.push(setTimeout(() => over.abort(), SECOND_OPINION_MS / 2));
+    };
+    await Promise.allSettled(
+      this.round()
+        .filter((node) => node.url !== url)
+        .map(consult),
+    );
+    timers.forEach((timer) => clearTimeout(timer));
+    return replies;
   }
 
   /**

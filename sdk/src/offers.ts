@@ -15,6 +15,8 @@ export interface Draft {
   payment: Payment;
   account: Account;
   reservation: Reservation;
+  /** Nobody may see it signed until a leader has taken it, and is confirmed. */
+  follows: boolean;
 }
 
 interface Offer {

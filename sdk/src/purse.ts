@@ -122,18 +122,42 @@ export class Purse {
     return this.#reserved.has(number) || this.#free.some((coin) => coin.number === number);
   }
 
+  /**
+   * A baton below the least amount cannot come back as change by itself, so an order for all the rest must go without it. The
+   * oldest larger output then stands in. Every payment with such a baton spends that too, so that any two conflict.
+   */
   choose(need: Need, nowMs: number): Choice {
+    const { baton, least } = need;
+    if (!baton || baton.amount >= least) return this.#choose(need, nowMs);
+    const [oldest] = this.#free.filter(({ amount }) => amount >= least).sort((a, b) => a.number - b.number);
+    const choice = this.#choose(need, nowMs, oldest);
+    return (choice.kind === "short" && oldest && this.spendSparing(baton, { ...need, baton: oldest }, nowMs)) || choice;
+  }
+
+  /** A choice to spend that leaves `spared` alone, if the free outputs allow one. */
+  spendSparing(spared: Coin | undefined, need: Need, nowMs: number): Choice | undefined {
+    const free = this.#free;
+    this.#free = free.filter(({ number }) => number !== spared?.number);
+    const choice = this.#choose(need, nowMs);
+    this.#free = free;
+    return choice.kind === "spend" ? choice : undefined;
+  }
+
+  /** It takes the baton first, and `also`. */
+  #choose(need: Need, nowMs: number, also?: Coin): Choice {
     const { baton } = need;
     // A listing that lacks the baton may be stale or false, and one bad output among those swept up would fail the payment.
     const maySweep = !baton || this.areFree([baton]);
     if (baton) this.add([baton]);
-    const free = baton ? [baton, ...this.#free.filter(({ number }) => number !== baton.number)] : this.#free;
+    const required = [baton, also].filter((coin) => coin !== undefined);
+    const isOptional = ({ number }: Coin) => required.every((coin) => coin.number !== number);
+    const free = baton ? [...required, ...this.#free.filter(isOptional)] : this.#free;
     const [needed, demand] = [totalOf(need), this.#inFlight + need.waiting];
     // Outputs that exist already are better than splitting change to make more.
     if (this.unlisted.largest >= needed && this.#free.length < Math.min(MAX_POOL, 2 * demand))
       return { kind: "list_more" };
     const largest = free.slice(0, need.maxInputs);
-    let [count, total] = [0, 0n];
+    let [count, total] = [required.length, sum(required)];
     while (total < needed) {
       // Sweeping small outputs into an exact payment could leave too little change.
       if (isExactly(need, total)) return { kind: "spend", coins: largest.slice(0, count), change: [] };

@@ -4,7 +4,7 @@ import { base64 } from "@scure/base";
 import { type Meaning, meaningOf } from "./action.js";
 import { type Hex, type Value, decode, encode, hash, hex32, struct, u32, u64 } from "./codec.js";
 import { type Votes, isOverlap, votersOf } from "./commit.js";
-import { check } from "./error.js";
+import { UnknownRestart, check } from "./error.js";
 import { type Genesis, networkOf } from "./genesis.js";
 import { verifies } from "./keys.js";
 import { followPath } from "./merkle.js";
@@ -98,6 +98,16 @@ export function sealDigest(network: Hex, fields: Header): Hex {
   return hash("seal", encode(sealed, { network, sequence: fields.sequence, header: headerHash(fields) }));
 }
 
+/** Throws unless the receipt's header commits to its payment. This checks no seal. */
+export function paymentIn(network: Hex, receipt: Receipt): { id: Hex; payment: Payment } {
+  const payment = decodePayment(base64.decode(receipt.payment));
+  const id = paymentId(network, payment);
+  const start = hash("merkle-leaf", encode(leaf, { id, firstOutput: receipt.first_output }));
+  const root = followPath(start, receipt.index, receipt.header.confirmed_count, receipt.path);
+  check(root === receipt.header.confirmed, "unproved", "the payment is not in this ledger; the receipt was altered");
+  return { id, payment };
+}
+
 export type Proved = { id: Hex; ledger: number; payment: Payment } & Meaning;
 
 /**
@@ -135,15 +145,52 @@ export class Verifier {
     return this.#maps.at(-1)?.header.sequence ?? 0;
   }
 
+  /**
+   * The same reader at the genesis, if it has yet to cross one of its restarts. That restart may have given up maps which this
+   * reader has followed, so it must look for the way from the start.
+   */
+  anewForARestart(): Verifier | undefined {
+    const crossed = this.#crossed();
+    if (this.restarts.every(({ map }) => crossed.has(map))) return undefined;
+    return new Verifier(this.genesis, this.firm, [], this.restarts);
+  }
+
+  /** Takes `other`'s maps, if they are no older, and cross all the restarts that these do, and another. */
+  giveWayTo(other: Verifier): void {
+    const [ours, theirs] = [this.#crossed(), other.#crossed()];
+    const timeOf = ({ maps }: Verifier) => maps.at(-1)?.header.close_time_ms ?? 0;
+    const crossesMore = theirs.size > ours.size && [...ours].every((map) => theirs.has(map));
+    if (crossesMore && timeOf(other) >= timeOf(this)) this.#maps = other.#maps;
+  }
+
+  /** The hashes of those maps of the chain that a restart led on from. */
+  #crossed(): Set<Hex> {
+    const isCrossed = (restart: Restart) =>
+      this.#maps.some(({ header }, count) => {
+        const before = this.#mapAfter(count);
+        return (
+          mapHash(before) === restart.map &&
+          mapHash(edited(before, { firm: "", change: { restart } })) === header.trust_map
+        );
+      });
+    return new Set(this.restarts.filter(isCrossed).map(({ map }) => map));
+  }
+
+  /** Whether the seals prove their header under the newest map. */
+  isConvincedBy(sealed: Sealed): boolean {
+    return this.#isSealed(this.#maps.length, sealed, this.restarts);
+  }
+
+  /** Whether the ledger with this header left the newest map in force. */
+  hasMapOf({ trust_map }: Header): boolean {
+    return trust_map === mapHash(this.#mapAfter(this.#maps.length));
+  }
+
   /** Takes in the next change of the map, as a node lists it. */
   follow({ header, seals, edit, commits = [] }: MapChange): void {
     const { restart } = edit.change;
     const isKnown = !restart || this.restarts.some(({ map }) => map === restart.map);
-    check(
-      isKnown,
-      "unproved",
-      `the network was restarted in ledger ${header.sequence}; if you trust that, pass it in \`restarts\``,
-    );
+    if (!isKnown) throw new UnknownRestart(header.sequence);
     this.#skipTo({ header, seals, commits, map: edited(this.#mapAfter(this.#maps.length), edit) });
   }
 
@@ -151,11 +198,7 @@ export class Verifier {
   verify(receipt: Receipt): Proved {
     const stray = Object.keys(receipt).find((name) => !RECEIPT_FIELDS.includes(name));
     check(stray === undefined, "unproved", `nothing proves its field "${stray}"`);
-    const payment = decodePayment(base64.decode(receipt.payment));
-    const id = paymentId(this.#network, payment);
-    const start = hash("merkle-leaf", encode(leaf, { id, firstOutput: receipt.first_output }));
-    const root = followPath(start, receipt.index, receipt.header.confirmed_count, receipt.path);
-    check(root === receipt.header.confirmed, "unproved", "the payment is not in this ledger; the receipt was altered");
+    const { id, payment } = paymentIn(this.#network, receipt);
 
     const newer = (receipt.maps ?? []).filter(({ header }) => header.sequence > this.sequence);
     for (const sealed of newer) this.#skipTo(sealed);
@@ -201,8 +244,11 @@ export class Verifier {
     const follows =
       sequence > this.sequence && mapHash(sealed.map) === trust_map && (isSealed || this.#isBacked(sealed));
     check(follows, "unproved", `the trust map given for ledger ${sequence} does not follow from the one in hand`);
-    // The last map goes if the chain holds without it, so the chain does not grow with the number of edits.
-    const kept = count > 0 && this.#isSealed(count - 1, sealed, this.restarts) ? count - 1 : count;
+    // The last map goes if the chain holds without it, so the chain does not grow with the number of edits. The maps on both
+    // sides of a restart stay, to show that it was crossed.
+    const isHalted = (after: number) => this.restarts.some(({ map }) => map === mapHash(this.#mapAfter(after)));
+    const mayGo = count > 0 && !isHalted(count - 1) && !isHalted(count);
+    const kept = mayGo && this.#isSealed(count - 1, sealed, this.restarts) ? count - 1 : count;
     this.#maps = [...this.#maps.slice(0, kept), sealed];
   }
 

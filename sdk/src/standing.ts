@@ -7,7 +7,7 @@ const NAME = "standing";
 
 export interface Baton {
   coin?: { number: number; amount: string } | undefined;
-  /** No follower that the journal may lack expires later. It is 0 if there can be none. */
+  /** Release 0.2.0 signed followers after their leader. None of those that the journal may lack expires later than this. */
   followersExpireMs: number;
 }
 
@@ -18,19 +18,29 @@ export class Standing {
     private readonly journal: Journal,
     /** Up to this ledger, the key's payments are in the journal, or the user has accepted that they are not. */
     public checked: number,
+    /** The same, by the word of all the nodes and not of one. */
+    public witnessed: number,
+    /** Since `witnessed`, a node had forgotten some of the history before the wallet could read it. */
+    public hasGap: boolean,
     /** By asset. */
     readonly batons: Record<number, Baton>,
   ) {}
 
   static async load(journal: Journal): Promise<Standing> {
-    const { checked = 0, batons = {} } = JSON.parse((await journal.get(NAME))?.payment ?? "{}");
-    return new Standing(journal, checked, batons);
+    const {
+      checked = 0,
+      witnessed = checked,
+      hasGap = false,
+      batons = {},
+    } = JSON.parse((await journal.get(NAME))?.payment ?? "{}");
+    return new Standing(journal, checked, witnessed, hasGap, batons);
   }
 
   /** It is written in the form of an answered payment's record, which any `Journal` can hold. Saves keep their order. */
   save(): Promise<void> {
     const put = () => {
-      const payment = JSON.stringify({ checked: this.checked, batons: this.batons });
+      const { checked, witnessed, hasGap, batons } = this;
+      const payment = JSON.stringify({ checked, witnessed, hasGap, batons });
       const blank = { request: NAME, asset: 0, coins: [], isHalfSigned: false };
       return this.journal.put(NAME, { ...blank, payment, outcome: { status: "expired" } });
     };

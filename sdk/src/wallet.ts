@@ -8,7 +8,7 @@ import { base64 } from "@scure/base";
 import { Account } from "./account.js";
 import { sum } from "./amount.js";
 import type { Outcome } from "./api.js";
-import type { Hex } from "./codec.js";
+import { type Hex, hash } from "./codec.js";
 import { JournalBehind, TrellisError, check } from "./error.js";
 import {
   type Counterparty,
@@ -23,6 +23,7 @@ import { History } from "./history.js";
 import { uniqueKeySet } from "./joint.js";
 import type { Journal, PaymentRecord } from "./journal.js";
 import { type Key, addressOf, checkNeedsSecret, keyOf } from "./keys.js";
+import { forgotten } from "./lapse.js";
 import type { Network } from "./network.js";
 import { type Draft, Offers } from "./offers.js";
 import { type Order, type Terms, checkAsset, fingerprint, termsOf } from "./order.js";
@@ -43,6 +44,14 @@ export type Paid = { id: Hex } & Outcome;
 /** What each side of an exchange may fill of its payment. */
 const HALF = Math.floor(MAX_PARTS / 2);
 
+const nothingOf = (asset: number): Terms => ({ asset, outputs: [], reference: new Uint8Array() });
+
+/** The name of an order's record, and the hash of what was asked. */
+interface Asked {
+  name: string;
+  request: Hex;
+}
+
 interface Signed {
   record: PaymentRecord;
   reservation: Reservation;
@@ -50,8 +59,8 @@ interface Signed {
 
 interface Sending {
   request: Hex;
-  /** Resolves once the record is in the journal. */
-  recorded: Promise<PaymentRecord>;
+  /** Resolves once the record is in the journal, and others may see its payment. Without a record, they never may. */
+  released: Promise<PaymentRecord | undefined>;
   paid: Promise<Paid>;
 }
 
@@ -73,18 +82,19 @@ export class Wallet {
     private readonly standing: Standing,
   ) {
     this.address = key.address;
-    this.#history = new History(network, key.address, journal);
+    this.#history = new History(network, key.address, journal, standing, key.madeMs);
   }
 
   /** Payments that the journal shows to be unanswered are sent again at once. */
   static async open(network: Network, key: Key, journal: Journal): Promise<Wallet> {
     const wallet = new Wallet(network, key, journal, await Standing.load(journal));
+    for (const [, record] of await journal.unanswered()) await wallet.#recordFollowers(record);
     for (const [name, record] of await journal.unanswered()) {
       // Its inputs are better left free: spending them is the only way to make it void.
       if (await network.isPostdated(decodePayment(base64.decode(record.payment)).expiryMs)) continue;
-      const signed = wallet.#reserveAgain(record);
-      wallet.#start(name, record.request, async () => signed);
+      wallet.#abandoned.set(name, record);
     }
+    for (const [name, record] of wallet.#abandoned) wallet.#resume(name, record);
     return wallet;
   }
 
@@ -94,8 +104,8 @@ export class Wallet {
    */
   async pay(idempotencyKey: string, order: Order): Promise<Paid> {
     const terms = termsOf(order);
-    return this.#once(idempotencyKey, "pay", [terms], async (request) =>
-      this.#sign(request, await this.#draft(request, terms, MAX_PARTS, async (leg) => leg), false),
+    return this.#once(idempotencyKey, "pay", [terms], async (asked) =>
+      this.#signAlone(asked, await this.#draft(terms, MAX_PARTS, async (leg) => leg)),
     ).paid;
   }
 
@@ -105,14 +115,14 @@ export class Wallet {
    */
   async resume(): Promise<Hex[]> {
     await this.network.tip();
-    const { checked, batons } = this.standing;
-    const { asOf, unrecorded, goneBatons } = await this.#history.examine(checked, { batons });
-    this.standing.checked = asOf;
+    const also = { isThorough: true, batons: this.standing.batons };
+    const found = await this.#history.examine(also);
+    this.#history.note(found, also);
     // An unspent baton stays: a payment that the journal lacks may be on its way with it.
-    for (const baton of Object.values(batons)) if (goneBatons.includes(baton.coin)) baton.coin = undefined;
+    for (const baton of Object.values(also.batons)) if (found.goneBatons.includes(baton.coin)) baton.coin = undefined;
     this.#accounts.forEach((account) => account.doubt());
     await this.standing.save();
-    return unrecorded;
+    return found.unrecorded;
   }
 
   /**
@@ -122,15 +132,14 @@ export class Wallet {
   async freeze(idempotencyKey: string, { asset, owner, frozen }: Freeze): Promise<Paid> {
     checkAsset(asset);
     const freezes = [{ asset, owner: addressOf(keyOf(owner)), frozen }];
-    return this.#once(idempotencyKey, JSON.stringify(freezes), [], async (request) => {
+    return this.#once(idempotencyKey, JSON.stringify(freezes), [], async (asked) => {
       const { assets } = await this.network.updateRulebook();
       const [rules, own] = [assets[asset], keyOf(this.address)];
       const isIssuer = rules?.freezable && rules.issuer.need === 1 && rules.issuer.keys.includes(own);
       check(isIssuer, "malformed", "only the issuer of a freezable asset can freeze it");
       check(keyOf(owner) !== own, "malformed", "an issuer that froze itself would have no output to spend on the thaw");
-      const nothing = { asset, outputs: [], reference: new Uint8Array() };
-      const draft = await this.#draft(request, nothing, MAX_PARTS, async (leg) => ({ ...leg, freezes }));
-      return this.#sign(request, draft, false);
+      const draft = await this.#draft(nothingOf(asset), MAX_PARTS, async (leg) => ({ ...leg, freezes }));
+      return this.#signAlone(asked, draft);
     }).paid;
   }
 
@@ -144,17 +153,16 @@ export class Wallet {
 
   async #exchange(idempotencyKey: string, gives: Terms, wants: Terms, counterparty: Counterparty): Promise<Paid> {
     const complete = async (leg: Payment, coins: Coin[]) => {
-      this.#account(gives.asset).lend(coins);
       await this.#account(gives.asset).prove(coins);
       const whole = await askForOffer(counterparty, leg, this.network);
       await checkLeg(this.network, this.address, this.#accounts, otherLeg(whole, leg), wants);
       return whole;
     };
-    const { recorded, paid } = this.#once(idempotencyKey, "exchange", [gives, wants], async (request) =>
-      this.#sign(request, await this.#draft(request, gives, HALF, complete), true),
+    const { released, paid } = this.#once(idempotencyKey, "exchange", [gives, wants], async (asked) =>
+      this.#sign(asked, await this.#draft(gives, HALF, complete), true),
     );
-    // If it was not recorded, `paid` says why.
-    const record = await recorded.catch(() => undefined);
+    // If it was not released, `paid` says why.
+    const record = await released.catch(() => undefined);
     if (record && !record.outcome) await Promise.race([paid, counterparty.countersign(base64.decode(record.payment))]);
     return paid;
   }
@@ -171,9 +179,7 @@ export class Wallet {
     for (const terms of [gives, wants]) checkReference(theirs, terms);
     await checkLeg(this.network, this.address, this.#accounts, theirs, wants);
     this.#offers.withdraw(idempotencyKey);
-    const request = fingerprint([this.network.id, this.address, "offer"], [gives, wants]);
-    const offered = await this.#draft(request, gives, HALF, async (leg, coins) => {
-      this.#account(gives.asset).lend(coins);
+    const offered = await this.#draft(gives, HALF, async (leg, coins) => {
       await this.#account(gives.asset).prove(coins);
       return joinLegs(theirs, leg, this.network);
     });
@@ -185,21 +191,21 @@ export class Wallet {
   async countersign(idempotencyKey: string, signed: Uint8Array): Promise<Paid> {
     const payment = decodePayment(signed);
     const id = paymentId(this.network.id, payment);
-    return this.#once(idempotencyKey, `countersign ${id}`, [], async (request) => {
+    return this.#once(idempotencyKey, `countersign ${id}`, [], async (asked) => {
       const offered = this.#offers.get(idempotencyKey);
       const isOffered = offered && paymentId(this.network.id, offered.payment) === id;
       check(isOffered, "unfair", "that is not the payment which this wallet last offered under that key");
       checkSignedByOthers(id, payment, this.address);
       check(this.#offers.take(idempotencyKey), "unavailable", "the offer lapsed, and its outputs have been used");
-      offered.account.lend(offered.reservation.coins);
-      return this.#sign(request, { ...offered, payment }, false);
+      return this.#sign(asked, { ...offered, payment }, false);
     }).paid;
   }
 
   #account(asset: number): Account {
-    return (this.#accounts[asset] ??= new Account(this.network, this.address, asset, this.#history, this.standing, () =>
-      this.#resumeAll(asset),
-    ));
+    return (this.#accounts[asset] ??= new Account(this.network, this.address, asset, this.#history, this.standing, {
+      payItself: (reservation, expiryMs) => this.#payItself(asset, reservation, expiryMs),
+      resumeAbandoned: () => this.#resumeAll(asset),
+    }));
   }
 
   #reserveAgain(record: PaymentRecord): Signed {
@@ -208,7 +214,6 @@ export class Wallet {
     const coins = record.coins.map(({ number, amount }) => ({ number, amount: BigInt(amount) }));
     const reservation = { coins, change: own.map((output) => output.amount) };
     account.purse.reserve(reservation);
-    if (record.isHalfSigned) account.lend(coins);
     return { record, reservation };
   }
 
@@ -233,7 +238,7 @@ export class Wallet {
     return (await Promise.all(abandoned.map(hasEnded))).includes(true);
   }
 
-  #once(idempotencyKey: string, verb: string, orders: Terms[], sign: (request: Hex) => Promise<Signed>): Sending {
+  #once(idempotencyKey: string, verb: string, orders: Terms[], sign: (asked: Asked) => Promise<Signed>): Sending {
     check(idempotencyKey.length > 0, "malformed", "the idempotency key is empty");
     const [name, request] = [`order/${idempotencyKey}`, fingerprint([this.network.id, this.address, verb], orders)];
     const checkSame = (earlier: Hex) =>
@@ -252,7 +257,7 @@ export class Wallet {
       this.#start(name, request, async () => {
         const record = await this.journal.get(name);
         if (record) checkSame(record.request);
-        return record ? { record } : sign(request);
+        return record ? { record } : sign({ name, request });
       })
     );
   }
@@ -264,27 +269,32 @@ export class Wallet {
     prepare: () => Promise<{ record: PaymentRecord; reservation?: Reservation }>,
   ): Sending {
     const prepared = prepare();
-    const recorded = prepared.then(async ({ record, reservation }) => {
-      if (reservation) await this.journal.put(name, record);
-      return record;
-    });
+    const released = prepared.then(({ record }) => (record.outcome ? record : this.#release(name, record)));
     const finish = async (): Promise<Paid> => {
       const { record, reservation } = await prepared;
       const [bytes, account] = [base64.decode(record.payment), this.#account(record.asset)];
       const payment = decodePayment(bytes);
       const id = paymentId(this.network.id, payment);
-      if (record.outcome) return { id, ...record.outcome };
+      const { restarts } = this.network;
+      // A restart since its confirmation may have given that ledger up.
+      const isInDoubt = record.outcome?.status === "confirmed" && (record.restarts ?? 0) < restarts;
+      if (record.outcome && !isInDoubt) return { id, ...record.outcome };
       try {
-        await recorded;
-        const outcome = await (record.isHalfSigned
-          ? this.network.watch(id, payment)
-          : this.network.courier.deliver(bytes));
+        const deliver = async (it?: PaymentRecord): Promise<Outcome> => {
+          if (!it) return { status: "expired" };
+          return it.isHalfSigned ? this.network.watch(id, payment) : this.network.courier.deliver(bytes);
+        };
+        // If nodes have forgotten its leader, it must not be sent, but it may have been.
+        const outcome = await released.then(deliver, (error) =>
+          error?.kind === "forgotten" ? this.network.watch(id, payment) : Promise.reject(error),
+        );
+        const { followers: _, ...answered } = { ...record, outcome, restarts };
         await Promise.all([
           outcome.status === "confirmed" &&
-            this.journal.put(`confirmed/${id}`, { ...record, payment: "", coins: [], outcome }),
-          account.guard.admit(reservation?.coins ?? [], account.changeOf(payment.outputs, outcome), outcome),
+            this.journal.put(`confirmed/${id}`, { ...answered, payment: "", coins: [] }),
+          reservation && account.guard.admit(reservation.coins, account.changeOf(payment.outputs, outcome), outcome),
         ]);
-        await this.journal.put(name, { ...record, outcome });
+        await this.journal.put(name, answered);
         // It may have expired because a motion has raised a least amount.
         if (outcome.status === "expired") await this.network.updateRulebook().catch(() => {});
         if (outcome.status === "confirmed") {
@@ -304,42 +314,108 @@ export class Wallet {
         throw error;
       }
     };
-    const rest = async (paid: Paid) => {
-      await this.#account((await prepared).record.asset).restIfIdle();
-      return paid;
-    };
     const sending: Sending = {
       request,
-      recorded,
-      paid: finish()
-        .finally(() => this.#sending.get(name) === sending && this.#sending.delete(name))
-        .then(rest),
+      released,
+      paid: finish().finally(() => this.#sending.get(name) === sending && this.#sending.delete(name)),
     };
     // Nobody need be waiting, as for a payment that was taken up again after a crash.
-    for (const step of [sending.recorded, sending.paid]) step.catch(() => {});
+    for (const step of [sending.released, sending.paid]) step.catch(() => {});
     this.#sending.set(name, sending);
     return sending;
   }
 
-  #sign(request: Hex, { payment, account, reservation }: Draft, isHalfSigned: boolean): Signed {
+  /** Gives the record once it is in the journal, and its leader is confirmed. It gives nothing if that leader has failed. */
+  async #release(name: string, record: PaymentRecord): Promise<PaymentRecord | undefined> {
+    if (record.leader === undefined) {
+      await this.journal.put(name, record);
+      await this.#recordFollowers(record);
+      return record;
+    }
+    const abandoned = this.#abandoned.get(record.leader);
+    const sending = this.#sending.get(record.leader) ?? (abandoned && this.#resume(record.leader, abandoned));
+    const outcome = sending ? await sending.paid : (await this.journal.get(record.leader))?.outcome;
+    if (!outcome) throw forgotten();
+    return outcome.status === "confirmed" ? record : undefined;
+  }
+
+  async #recordFollowers({ followers = [] }: PaymentRecord): Promise<void> {
+    await Promise.all(
+      followers.map(async ([name, record]) => (await this.journal.get(name)) ?? this.journal.put(name, record)),
+    );
+  }
+
+  /** For a payment that no other party signs. If it has the baton, it takes all the account's followers. */
+  async #signAlone(asked: Asked, draft: Draft): Promise<Signed> {
+    const { account, reservation } = draft;
+    if (draft.follows || account.followers.size === 0 || !account.guard.isAmong(reservation.coins))
+      return this.#sign(asked, draft, false);
+    const followers = [...account.followers].map(({ name, record }): [string, PaymentRecord] => [
+      name,
+      { ...record, leader: asked.name },
+    ]);
+    // Leaders of other followers must be other payments, though two copies of one memory draw the same random bytes.
+    const nonce = hash("wallet-nonce", new TextEncoder().encode(JSON.stringify([draft.payment.keySets, followers])));
+    const record = this.#recordOf(
+      asked,
+      { ...draft, payment: { ...draft.payment, keySets: [{ need: 1, keys: [nonce] }] } },
+      false,
+    );
+    for (const { onLed } of account.followers) onLed(asked.name);
+    account.followers.clear();
+    return { record: { ...record, followers }, reservation };
+  }
+
+  async #sign(asked: Asked, draft: Draft, isHalfSigned: boolean): Promise<Signed> {
+    const [{ account, reservation }, record] = [draft, this.#recordOf(asked, draft, isHalfSigned)];
+    // An output of an offer that had lapsed may have become the baton since.
+    if (!draft.follows || account.guard.isAmong(reservation.coins)) return { record, reservation };
+    const leader = await account
+      .follow(asked.name, record)
+      .catch((error) => (account.release(reservation), Promise.reject(error)));
+    return { record: { ...record, leader }, reservation };
+  }
+
+  #recordOf({ request }: Asked, { payment, account, reservation }: Draft, isHalfSigned: boolean): PaymentRecord {
     const inputs = reservation.coins.map(({ number }) => number);
     const coins = reservation.coins.map(({ number, amount }) => ({ number, amount: `${amount}` }));
     try {
       const bytes = base64.encode(encodePayment(signPayment(this.network.id, payment, this.key, inputs)));
-      return { record: { request, payment: bytes, asset: account.asset, coins, isHalfSigned }, reservation };
+      return { request, payment: bytes, asset: account.asset, coins, isHalfSigned };
     } catch (error) {
       account.release(reservation);
       throw error;
     }
   }
 
+  #payItself(asset: number, reservation: Reservation, expiryMs: number): void {
+    const payment = this.#leg(nothingOf(asset), reservation, expiryMs);
+    const request = paymentId(this.network.id, payment);
+    const [name, draft] = [`merge/${request}`, { payment, account: this.#account(asset), reservation, follows: false }];
+    this.#start(name, request, () => this.#signAlone({ name, request }, draft));
+  }
+
+  #leg({ asset, outputs, reference }: Terms, { coins, change }: Reservation, expiryMs: number): Payment {
+    return {
+      expiryMs,
+      inputs: coins.map((coin) => coin.number),
+      outputs: [...outputs, ...change.map((amount) => ({ owner: this.address, asset, amount }))],
+      supplyChanges: [],
+      signers: [this.address],
+      spans: [],
+      reference,
+      keySets: [uniqueKeySet()],
+      signatures: [],
+    };
+  }
+
   /** Reserves outputs for an order, and lets `complete` make a whole payment of that leg. */
   async #draft(
-    request: Hex,
-    { asset, outputs, reference }: Terms,
+    terms: Terms,
     maxParts: number,
     complete: (leg: Payment, coins: Coin[]) => Promise<Payment>,
   ): Promise<Draft> {
+    const { asset, outputs } = terms;
     for (const { owner } of outputs) checkNeedsSecret(owner);
     if (!this.network.rulebook.assets[asset]) {
       const { assets } = await this.network.updateRulebook();
@@ -347,33 +423,22 @@ export class Wallet {
     }
     const account = this.#account(asset);
     check(outputs.length < maxParts, "malformed", `this order can have at most ${maxParts - 1} payees`);
-    const least = BigInt(this.network.rulebook.junk.min_amounts[asset] || 1);
+    const { least } = account;
     const isAllowed = outputs.every(({ amount }) => amount >= least);
     check(isAllowed, "malformed", `the network allows no output of less than ${least} units of asset ${asset}`);
-    const leg = ({ coins, change }: Reservation, expiryMs: number, paying = outputs): Payment => ({
-      expiryMs,
-      inputs: coins.map((coin) => coin.number),
-      outputs: [...paying, ...change.map((amount) => ({ owner: this.address, asset, amount }))],
-      supplyChanges: [],
-      signers: [this.address],
-      spans: [],
-      reference: paying === outputs ? reference : new Uint8Array(),
-      keySets: [uniqueKeySet()],
-      signatures: [],
-    });
-    const merge = (reservation: Reservation, expiryMs: number) => {
-      const payment = leg(reservation, expiryMs, []);
-      this.#start(`merge/${paymentId(this.network.id, payment)}`, request, async () =>
-        this.#sign(request, { payment, account, reservation }, false),
-      );
+    const want = {
+      spend: sum(outputs),
+      maxInputs: maxParts,
+      maxChange: maxParts - outputs.length,
+      isExchange: maxParts === HALF,
     };
-    const need = { spend: sum(outputs), least, maxInputs: maxParts, maxChange: maxParts - outputs.length };
-    const { reservation, expiryMs } = await account.reserve(need, merge).catch(async (error) => {
+    const { reservation, expiryMs, follows } = await account.reserve(want).catch(async (error) => {
       if (error.kind !== "insufficient" || !(await this.#resumeAll(asset))) throw error;
-      return account.reserve(need, merge);
+      return account.reserve(want);
     });
     try {
-      return { payment: await complete(leg(reservation, expiryMs), reservation.coins), account, reservation };
+      const payment = await complete(this.#leg(terms, reservation, expiryMs), reservation.coins);
+      return { payment, account, reservation, follows };
     } catch (error) {
       account.release(reservation);
       throw error;

@@ -99,7 +99,8 @@ describe("a wallet can pay again", { concurrency: true, timeout: 300_000 }, () =
     await network.issue(key.address, "1000", "USD");
     await holdings(network, key.address);
     const { wallet, connection } = await sdkWallet(site, network, key, [node.api]);
-    const [dollars, shillings] = [order(desk.address, 1_000n), order(someone(), 129_000n, KES)];
+    // It takes both of the outputs.
+    const [dollars, shillings] = [order(desk.address, 100_050n), order(someone(), 129_000n, KES)];
     async function countersign(bytes) {
       const signed = decodePayment(bytes);
       const [inputs, outputs] = [signed.inputs.slice(0, 1), [{ owner: key.address, asset: 0, amount: 100n }]];

@@ -2,27 +2,26 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { cp, readdir, rm } from "node:fs/promises";
+import { rm } from "node:fs/promises";
 import http from "node:http";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { after, describe, test } from "node:test";
 
-import { Key, Network, Wallet, decodePayment } from "../../sdk/dist/src/index.js";
+import { Key, decodePayment } from "../../sdk/dist/src/index.js";
 import { Site, eventually, startNetwork } from "../gateway/processes.js";
+import { knownBug } from "../known_bugs.js";
+import * as faces from "./faces.js";
 import { commandLineWallet, fundedKey, holdings, lyingNode, memoryJournal, order, statusWithin } from "./users.js";
 
 const site = await Site.open();
 const network = await startNetwork(site, { charter: { max_lifetime_ms: 40_000 } });
 const [node] = network.nodes;
 
-async function openWallet(key, journal, url = node.api) {
-  const connection = await Network.connect({ network: network.hash, nodes: [url], firm: "north" });
-  site.onClose(() => connection.close());
-  return Object.assign(await Wallet.open(connection, key, journal), { close: () => connection.close() });
-}
+const openWallet = (key, journal, url = node.api) => faces.openWallet(site, network, key, journal, [url]);
 
 const hideHistory = (path, reply) => void (path.endsWith("/history") && Object.assign(reply, { entries: [], more: false }));
+const hideAll = (path, reply) => (path.endsWith("/balances") ? void (reply.balances = []) : hideHistory(path, reply));
 
 /** The lie of a node that stays at this ledger, as far as `owner` can see. */
 async function lagOf(owner) {
@@ -31,55 +30,10 @@ async function lagOf(owner) {
   return (path, reply) => pages.forEach(([route, page]) => path.endsWith(route) && Object.assign(reply, page));
 }
 
-/** The two kinds of wallet behind one face. `pay` gives a status, or "behind". */
-const KINDS = {
-  async "the SDK"() {
-    const [key, payee] = [await fundedKey(network, "100"), Key.generate().address];
-    const face = (journal) => ({
-      copy: async () => face(journal.copy()),
-      cleared: async () => face(memoryJournal()),
-      resume: async () => (await openWallet(key, journal)).resume(),
-      async pay(invoice, lie) {
-        const wallet = await openWallet(key, journal, lie && (await lyingNode(site, node, lie, { forSdk: true })));
-        const behind = (error) => (error.kind === "journal_behind" ? "behind" : Promise.reject(error));
-        return wallet.pay(invoice, order(payee, 100n)).then(({ status }) => status, behind);
-      },
-    });
-    return { wallet: face(memoryJournal()), owner: key.address, payee };
-  },
-
-  async "`trellis wallet`"() {
-    const [first, payee] = [await commandLineWallet(site, network, [node.api]), Key.generate().address];
-    const owner = (await first("new", "payer")).out.trim();
-    await network.issue(owner, "100", "USD");
-    await holdings(network, owner);
-    const face = (wallet) => {
-      const copy = async (folders) => {
-        const other = await commandLineWallet(site, network, [node.api]);
-        for (const name of (await readdir(wallet.home)).filter((name) => folders.includes(name))) {
-          await cp(join(wallet.home, name), join(other.home, name), { recursive: true });
-        }
-        return face(other);
-      };
-      return {
-        copy: () => copy(["keys", "payments"]),
-        cleared: () => copy(["keys"]),
-        resume: async () => (await wallet.connect([node.api]), JSON.parse((await wallet("resume", "payer", "--json")).out).unrecorded),
-        async pay(invoice, lie) {
-          await wallet.connect([lie ? await lyingNode(site, node, lie) : node.api]);
-          const { out, all } = await wallet("pay", "payer", payee, "1", "USD", "--idempotency-key", invoice, "--json");
-          return /journal lacks/.test(all) ? "behind" : out ? JSON.parse(out).status : all;
-        },
-      };
-    };
-    return { wallet: face(first), owner, payee };
-  },
-};
-
 describe("a journal that lacks payments of its key", { concurrency: 4, timeout: 300_000 }, () => {
   after(() => site.close());
 
-  for (const [kind, start] of Object.entries(KINDS)) {
+  for (const [kind, start] of faces.kindsOfWallet(site, network)) {
     test(`answers the keys that it knows, and no other until it is told to, in ${kind}`, async () => {
       const { wallet, payee } = await start();
       await wallet.pay("january");
@@ -105,6 +59,24 @@ describe("a journal that lacks payments of its key", { concurrency: 4, timeout: 
       assert.equal(await holdings(network, payee), "2.00 USD");
       await restored.resume();
       assert.equal(await restored.pay("april"), "confirmed");
+    });
+
+    test(`is stopped if it was cleared, and its only node hides the history, in ${kind}`, async () => {
+      const { wallet } = await start();
+      await wallet.pay("january");
+      assert.equal(await (await wallet.cleared()).pay("january", hideHistory), "behind");
+    });
+
+    test(`is stopped by its second node if it was cleared, and its first makes up a history that fits, in ${kind}`, async () => {
+      const { wallet } = await start();
+      await wallet.pay("january");
+      assert.equal(await (await wallet.cleared()).pay("january", hideAll, { honest: 1 }), "behind");
+    });
+
+    knownBug(1101, test)(`is stopped if it was cleared, and its only node makes up a history that fits, in ${kind}`, async () => {
+      const { wallet } = await start();
+      await wallet.pay("january");
+      assert.equal(await (await wallet.cleared()).pay("january", hideAll), "behind");
     });
 
     test(`does not take another journal's equal payment for its own, through a node that lags, in ${kind}`, async () => {
@@ -169,28 +141,72 @@ describe("a journal that lacks payments of its key", { concurrency: 4, timeout: 
     assert.equal(await holdings(network, payee), "2.00 USD");
   });
 
-  test("waits for lost payments that went without the baton, if it was copied in the middle of a rush", async () => {
-    const [key, payee, journal, front] = [await fundedKey(network, "100"), Key.generate().address, memoryJournal(), await holdingNode()];
-    let backup;
+  const statusOf = (paying) => paying.then(({ status }) => status, ({ kind }) => kind);
+
+  /** Its key has several outputs, so that orders which wait together can go without the baton. */
+  async function busyWallet(journal, url) {
+    const key = await fundedKey(network, "10");
+    for (let more = 0; more < 4; more++) await network.issue(key.address, "10", "USD");
+    await holdings(network, key.address);
+    return { key, wallet: await openWallet(key, journal, url), payee: Key.generate().address };
+  }
+
+  test("pays nothing twice through a node that hides the history, at whichever write of a rush it was copied", async () => {
+    const [journal, backups, invoices] = [memoryJournal(), [], ["1", "2", "3"]];
+    const { key, wallet, payee } = await busyWallet(journal);
+    await wallet.pay("0", order(payee, 100n));
     const put = journal.put;
-    journal.put = async (name, record) => {
-      // The first payment has won a lease. From here on, nothing reaches the backup or the ledger.
-      if (name === "order/1") [backup, front.isHolding] = [journal.copy(), true];
-      await put(name, record);
-    };
-    const wallet = await openWallet(key, journal, front.url);
-    for (const invoice of ["0", "1", "2"]) wallet.pay(invoice, order(payee, 100n)).catch(() => {});
-    const follower = Buffer.from((await eventually("it is signed", () => journal.get("order/2"))).payment, "base64");
+    journal.put = (name, record) => put(name, record).then(() => void backups.push(journal.copy()));
+    await Promise.all(invoices.map((invoice) => wallet.pay(invoice, order(payee, 100n))));
+    await network.issue(key.address, "500", "USD");
+    await holdings(network, key.address);
+    const hiding = await lyingNode(site, node, hideHistory, { forSdk: true });
+    for (const backup of backups) {
+      const restored = await openWallet(key, backup, hiding);
+      const ends = await Promise.all(invoices.map((invoice) => statusOf(restored.pay(invoice, order(payee, 100n)))));
+      for (const end of ends) assert.match(end, /confirmed|journal_behind/);
+      assert.equal(await holdings(network, payee), "4.00 USD");
+    }
+  });
+
+  test("lets no payment of a rush leave before one that was signed after it has spent the baton", async () => {
+    // So a copy of the wallet's memory, which signs other payments, gets none out.
+    const [journal, front] = [memoryJournal(), await holdingNode()];
+    const { wallet, payee } = await busyWallet(journal, front.url);
+    const put = journal.put;
+    journal.put = (name, record) => ((front.isHolding ||= name.startsWith("confirmed/")), put(name, record));
+    for (const invoice of ["1", "2", "3"]) wallet.pay(invoice, order(payee, 100n)).catch(() => {});
+    await eventually("the first is confirmed, and others are on their way", () => front.held.length > 0);
+    for (const invoice of ["late", "later"]) wallet.pay(invoice, order(payee, 100n)).catch(() => {});
+    const bytesOf = async (name) => Buffer.from((await eventually("it is signed", () => journal.get(`order/${name}`))).payment, "base64");
+    const [late, later] = [await bytesOf("late"), await bytesOf("later")];
+    await eventually("the last is sent", () => front.held.some((body) => body.includes(later)));
+    assert.ok(decodePayment(later).inputs.includes(JSON.parse(journal.records.get("standing").payment).batons[0].coin.number));
+    assert.ok(!front.held.some((body) => body.includes(late)));
     wallet.close();
-    const { inputs } = decodePayment(follower);
-    assert.ok(!inputs.includes(JSON.parse(backup.records.get("standing").payment).batons[0].coin.number));
-    const restored = await openWallet(key, backup);
-    const again = restored.pay("2", order(payee, 100n)).then(({ status }) => status, ({ kind }) => kind);
-    // Three ledgers are time enough for a wallet that does not wait.
-    for (let ledger = 0; ledger < 3; ledger++) await network.issue(Key.generate().address, "1", "USD");
-    assert.match(await submit(follower), /"confirmed"/);
-    assert.equal(await again, "journal_behind");
-    assert.equal(await holdings(network, payee), "2.00 USD");
+  });
+
+  test("voids a lost payment that was signed while an exchange was open", async () => {
+    const [journal, front] = [memoryJournal(), await holdingNode()];
+    const { key, wallet, payee } = await busyWallet(journal, front.url);
+    await wallet.pay("january", order(payee, 100n));
+    const backup = journal.copy();
+    await new Promise((asked) => {
+      const silent = { offer: () => (asked(), new Promise(() => {})) };
+      wallet.exchange("trade", order(payee, 100n), order(key.address, 100n, 1), silent).catch(() => {});
+    });
+    front.isHolding = true;
+    wallet.pay("february", order(payee, 100n)).catch(() => {});
+    await eventually("it is sent", async () => front.held.length > 0);
+    wallet.close();
+    assert.equal((await (await openWallet(key, backup)).pay("february", order(payee, 100n))).status, "confirmed");
+    assert.match(await submit(front.held[0]), /"rejected"/);
+  });
+
+  test("control: orders that follow are paid though the one that was to lead them fails", async () => {
+    const { wallet, payee } = await busyWallet(memoryJournal());
+    const ends = await Promise.all([100n, 100n, 100_000n].map((amount, place) => statusOf(wallet.pay(`${place}`, order(payee, amount)))));
+    assert.deepEqual(ends, ["confirmed", "confirmed", "insufficient"]);
   });
 
   test("control: a rush whose last order fails leaves nothing to wait for", async () => {

@@ -2,12 +2,12 @@
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
-import { cp, rm } from "node:fs/promises";
+import { cp, readFile, rm } from "node:fs/promises";
 import { after, describe, test } from "node:test";
 
 import { Key, Network, Wallet, decodePayment, draftJoint, encodePayment, jointAddress, keySetOf } from "../../sdk/dist/src/index.js";
 import { Site, eventually, startNetwork } from "../gateway/processes.js";
-import { commandLineWallet, fundedKey, holdings, memoryJournal, order, sdkWallet } from "./users.js";
+import { commandLineWallet, fundedKey, holdings, memoryJournal, order, program, sdkWallet } from "./users.js";
 import { switchableFront } from "./switchable_front.js";
 
 const [site, otherSite] = [await Site.open(), await Site.open()];
@@ -117,5 +117,20 @@ describe("a wallet", { concurrency: 4, timeout: 300_000 }, () => {
     await (await open(backup, node.api)).pay("invoice", order(payee, 10_000n));
     await release(front);
     assert.equal(await holdings(network, payee), "100.00 USD");
+  });
+
+  test("`trellis wallet` pays nothing while TRELLIS_NODE names another network, or a path", async () => {
+    const { wallet, owner } = await fundedCommandLineWallet([node.api], ["10 USD"]);
+    const payWith = (TRELLIS_NODE) => program(["wallet", "--home", wallet.home, "pay", "payer", "bob", "1", "USD"], { env: { ...process.env, TRELLIS_NODE } });
+    for (const url of [other.nodes[0].api, `${node.api}/test`]) assert.match((await payWith(url)).all, /unset TRELLIS_NODE/);
+    assert.equal((await payWith(network.nodes[1].api)).code, 0);
+    assert.equal(await holdings(network, owner), "9.00 USD");
+  });
+
+  test("`trellis wallet connect` refuses a firm that the network lacks, and keeps its settings", async () => {
+    const wallet = await commandLineWallet(site, network, [node.api]);
+    const { code, all } = await wallet("connect", node.api, "--network", network.hash, "--firm", "West");
+    assert.deepEqual([code > 0, /no firm called "West"/.test(all)], [true, true]);
+    assert.match(await readFile(`${wallet.home}/wallet.toml`, "utf8"), /firm = "north"/);
   });
 });

@@ -1,7 +1,7 @@
 // A node with a budget for its indexes forgets old history, which a wallet reads to see whether its journal is behind.
 
 import assert from "node:assert/strict";
-import { readFile, readdir, rm, writeFile } from "node:fs/promises";
+import { mkdtemp, readFile, readdir, rename, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, describe, test } from "node:test";
 
@@ -14,6 +14,14 @@ const network = await startNetwork(site);
 const [whole, forgetful] = network.nodes;
 const payee = Key.generate().address;
 
+/** Moves the files whose names begin so out of the folder, and gives the function that puts them back. */
+async function takeAway(folder, start) {
+  const [aside, names] = [await mkdtemp(join(site.folder, "aside-")), (await readdir(folder)).filter((name) => name.startsWith(start))];
+  const move = (from, to) => Promise.all(names.map((name) => rename(join(from, name), join(to, name))));
+  await move(folder, aside);
+  return () => move(aside, folder);
+}
+
 /** Each gives a key with 100 USD. `pay` gives a status, or "behind". */
 const KINDS = {
   async "the SDK"() {
@@ -25,11 +33,9 @@ const KINDS = {
     const behind = (error) => (error.kind === "journal_behind" ? "behind" : error.message);
     return {
       address: key.address,
-      pay: (invoice, nodes = [forgetful]) => using(nodes, (it) => it.pay(invoice, order(payee, 100n)).then(({ status }) => status, behind)),
+      pay: (invoice, nodes = [forgetful], dollars = 1) => using(nodes, (it) => it.pay(invoice, order(payee, BigInt(dollars * 100))).then(({ status }) => status, behind)),
       resume: () => using([forgetful], (it) => it.resume()),
-      async clear() {
-        for (const name of await readdir(site.folder)) if (name.startsWith(key.address)) await rm(join(site.folder, name), { recursive: true });
-      },
+      clear: () => takeAway(site.folder, key.address),
     };
   },
 
@@ -40,13 +46,13 @@ const KINDS = {
     await holdings(network, address);
     return {
       address,
-      async pay(invoice, nodes = [forgetful]) {
+      async pay(invoice, nodes = [forgetful], dollars = 1) {
         await wallet.connect(nodes.map(({ api }) => api));
-        const { out, all } = await wallet("pay", "payer", payee, "1", "USD", "--idempotency-key", invoice, "--json");
+        const { out, all } = await wallet("pay", "payer", payee, dollars, "USD", "--idempotency-key", invoice, "--json");
         return /journal lacks/.test(all) ? "behind" : out ? JSON.parse(out).status : all;
       },
       resume: async () => assert.equal((await wallet("resume", "payer")).code, 0),
-      clear: () => rm(join(wallet.home, "payments"), { recursive: true }),
+      clear: () => takeAway(wallet.home, "payments"),
     };
   },
 };
@@ -68,8 +74,15 @@ async function forget(addresses) {
 
 const old = {};
 for (const [kind, start] of Object.entries(KINDS)) {
-  old[kind] = { idle: await start(), cleared: await start(), unused: await start() };
+  old[kind] = { idle: await start(), cleared: await start(), unused: await start(), emptied: await start(), twin: await start() };
   for (const wallet of [old[kind].idle, old[kind].cleared]) assert.equal(await wallet.pay("january", [whole]), "confirmed");
+  assert.equal(await old[kind].emptied.pay("january", [whole], 100), "confirmed");
+  // This journal has been checked and has no baton, when a second one for its key pays.
+  await old[kind].twin.resume();
+  const putBack = await old[kind].twin.clear();
+  assert.equal(await old[kind].twin.pay("january", [whole]), "confirmed");
+  await old[kind].twin.clear();
+  await putBack();
 }
 await forget(Object.values(old).flatMap((wallets) => Object.values(wallets).map(({ address }) => address)));
 
@@ -94,6 +107,18 @@ describe("through a node that has forgotten old history", { concurrency: 4, time
       assert.equal(await cleared.pay("january"), "behind");
       await cleared.resume();
       assert.equal(await cleared.pay("february"), "confirmed");
+    });
+
+    test(`a cleared journal is stopped though its key had paid away all that it had, in ${kind}`, async () => {
+      const { emptied } = old[kind];
+      await emptied.clear();
+      await network.issue(emptied.address, "100", "USD");
+      await holdings(network, emptied.address);
+      assert.equal(await emptied.pay("january", [forgetful], 100), "behind");
+    });
+
+    test(`a journal without a baton is stopped if its key may have paid in the time that is forgotten, in ${kind}`, async () => {
+      assert.equal(await old[kind].twin.pay("january"), "behind");
     });
 
     test(`a new journal for old money needs no telling if another node has the history, in ${kind}`, async () => {

@@ -54,15 +54,17 @@ describe("a wallet", { timeout: 300_000 }, () => {
     await network.issue(address, "10", "USD");
     await holdings(network, address);
     let hasFailed = false;
+    // A wallet asks some node after its baton once the payment that carried it has failed.
+    const watch = (path) => void (hasFailed ||= path.startsWith("/v1/outputs/"));
+    const watched = await Promise.all(honest.map((api) => lyingNode(site, { api }, watch, options)));
     const lie = (path, reply) => {
-      // A wallet asks after its baton once the payment that carried it has failed.
-      hasFailed ||= path.startsWith("/v1/outputs/");
+      watch(path);
       if (!path.endsWith("/outputs/largest")) return;
       const cent = reply.outputs.at(-1);
       LIES["cents that are not the wallet's to merge"](path, reply);
       reply.outputs.push(cent);
     };
-    assert.equal(await pay([await lyingNode(site, network.nodes[0], lie, options), ...honest]), "confirmed");
+    assert.equal(await pay([await lyingNode(site, network.nodes[0], lie, options), ...watched]), "confirmed");
     assert.ok(hasFailed, "no merge was rejected");
   }
 

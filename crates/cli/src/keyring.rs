@@ -28,6 +28,9 @@ struct KeyFile {
     seed: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     salt: Option<String>,
+    /// When the key was made, in milliseconds since 1970.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    made_ms: Option<u64>,
 }
 
 pub struct Keyring(PathBuf);
@@ -65,6 +68,7 @@ impl Keyring {
             address: Address(key.public()),
             seed: hex::encode(seed),
             salt,
+            made_ms: Some(crate::clock::now_ms()),
         };
         files::make_folder_durably(&self.0)?;
         let mut draft = tempfile::NamedTempFile::new_in(&self.0)?;
@@ -73,6 +77,10 @@ impl Keyring {
         draft.persist_noclobber(&path)?;
         File::open(&self.0)?.sync_all()?;
         Ok(contents.address)
+    }
+
+    pub fn made_ms(&self, name: &str) -> Result<Option<u64>> {
+        Ok(self.read(name)?.made_ms)
     }
 
     pub fn unlock(&self, name: &str) -> Result<SecretKey> {

@@ -55,7 +55,17 @@ impl Receipt {
         self.verify_through(&[], network, roster, firm)
     }
 
-    /// The same, where the seals are on the last of the `later` headers, which follow the receipt's own.
+    /// Whether its header commits to its payment. This checks no seal.
+    pub fn leads_to_header(&self, network: &Hash) -> bool {
+        let confirmation = Confirmation {
+            id: self.payment.view().id(network),
+            first_output: self.first_output,
+        };
+        let (index, count) = (self.index as usize, self.header.confirmed_count as usize);
+        merkle::follow(confirmation.leaf(), index, count, &self.path) == Some(self.header.confirmed)
+    }
+
+    /// [`Receipt::verify`], where the seals are on the last of the `later` headers, which follow the receipt's own.
     pub fn verify_through(
         &self,
         later: &[Header],
@@ -63,21 +73,10 @@ impl Receipt {
         roster: &Roster,
         firm: &str,
     ) -> Result<(), ReceiptError> {
-        let leaf = Confirmation {
-            id: self.payment.view().id(network),
-            first_output: self.first_output,
-        }
-        .leaf();
-        let root = merkle::follow(
-            leaf,
-            self.index as usize,
-            self.header.confirmed_count as usize,
-            &self.path,
-        );
         let sealed = later.iter().try_fold(&self.header, |parent, header| {
             (header.parent == parent.hash()).then_some(header)
         });
-        let Some(sealed) = sealed.filter(|_| root == Some(self.header.confirmed)) else {
+        let Some(sealed) = sealed.filter(|_| self.leads_to_header(network)) else {
             return Err(ReceiptError::NotInLedger);
         };
         if roster.map().firm(firm).is_none() {

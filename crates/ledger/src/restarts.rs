@@ -19,6 +19,11 @@ impl Restarts {
         Restarts(edits.into())
     }
 
+    /// For each, the hash of the map that it halts.
+    pub fn halted_maps(&self) -> impl Iterator<Item = Hash> {
+        (self.0.iter()).filter_map(|signed| Some(signed.edit.restart()?.map))
+    }
+
     /// Those that are for the map with this hash.
     pub fn of_map(&self, map: Hash) -> impl DoubleEndedIterator<Item = (&SignedEdit, &Restart)> {
         let all = self

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::trust::{FollowError, Follower, MapChange, MapError, Restarts, Roster, SealedMap};
-use crate::{Genesis, Header, Receipt, ReceiptError};
+use crate::{Genesis, Hash, Header, Receipt, ReceiptError};
 
 /// A receipt, with all that it takes to check it offline against the genesis. In JSON it is a receipt with one more field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +83,12 @@ impl Verifier {
         self
     }
 
+    /// The same reader, relying on no firm in particular. It can follow maps, but has no firm to check a [`Proof`] for.
+    pub fn for_any_quorum(mut self) -> Verifier {
+        (self.at_genesis.firm, self.newest.firm) = Default::default();
+        self
+    }
+
     /// What to save.
     pub fn maps(&self) -> &[SealedMap] {
         &self.maps
@@ -90,6 +96,35 @@ impl Verifier {
 
     pub fn newest(&self) -> &Follower {
         &self.newest
+    }
+
+    /// The same reader at the genesis, if it has yet to cross one of its restarts. That restart may have given up maps which
+    /// this reader has followed, so it must look for the way from the start.
+    pub fn anew_for_a_restart(&self) -> Option<Verifier> {
+        let (crossed, mut halted) = (self.crossed(), self.newest.restarts.halted_maps());
+        halted.any(|it| !crossed.contains(&it)).then(|| Verifier {
+            at_genesis: self.at_genesis.clone(),
+            newest: self.at_genesis.clone(),
+            maps: Vec::new(),
+        })
+    }
+
+    /// Whether it is no older than `other`, and has crossed all the restarts that `other` has, and another.
+    pub fn supersedes(&self, other: &Verifier) -> bool {
+        let (ours, theirs) = (self.crossed(), other.crossed());
+        let time_ms = |it: &Verifier| it.maps.last().map(|it| it.header.close_time_ms);
+        ours != theirs && ours.is_superset(&theirs) && time_ms(self) >= time_ms(other)
+    }
+
+    /// The hashes of those maps of the chain that a restart led on from.
+    fn crossed(&self) -> BTreeSet<Hash> {
+        let halted = self.maps.iter().enumerate().filter_map(|(count, next)| {
+            let before = self.after(count).roster;
+            let mut restarts = self.newest.restarts.of_map(before.hash());
+            (restarts.any(|(it, _)| it.edit.leading_to(before.map(), &next.header).is_some()))
+                .then(|| before.hash())
+        });
+        halted.collect()
     }
 
     /// Takes in the next change of the map, as a node lists it.
@@ -141,7 +176,8 @@ impl Verifier {
     }
 
     /// Appends a verified map, in place of the last one if the chain holds without that. So the chain grows only when
-    /// too few of a map's keys are left to vouch for the next, and not with the number of edits.
+    /// too few of a map's keys are left to vouch for the next, and not with the number of edits. The maps on both sides of a
+    /// restart stay, to show that it was crossed.
     ///
     /// `before` is the reader that verified it. Other seals than its validators' are dropped, and so are needless commits,
     /// so that whoever supplied them cannot pad this reader's own proofs.
@@ -153,7 +189,13 @@ impl Verifier {
         let needed = usize::from(!before.is_convinced_by(&sealed.header, &sealed.seals));
         let needless = sealed.commits.len().saturating_sub(needed);
         sealed.commits.drain(..needless);
+        let is_halted = |count| {
+            let mut halted = before.restarts.halted_maps();
+            halted.any(|it| it == self.after(count).roster.hash())
+        };
         if let Some(all_but_last) = self.maps.len().checked_sub(1)
+            && !is_halted(all_but_last)
+            && !is_halted(self.maps.len())
             && self
                 .after(all_but_last)
                 .is_convinced_by(&sealed.header, &sealed.seals)

@@ -101,7 +101,8 @@ pub async fn send(home: &Home, args: &SendArgs) -> Result<Reply> {
         "these have yet to sign: {}",
         missing.join(", ")
     );
-    let delivered = connection.nodes.deliver(&draft.payment);
+    let notary = home.notary(&connection).await?;
+    let delivered = notary.deliver(&draft.payment);
     let Ok(outcome) = tokio::time::timeout(Duration::from_secs(args.timeout), delivered).await
     else {
         let text = "no final answer yet. It may still go through: send the same file again".into();

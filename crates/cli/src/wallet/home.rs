@@ -15,11 +15,14 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use trellis_client::restarts;
-use trellis_client::wallet::{MapFile, Nodes, Verifier, Wallet, format_amount, parse_amount};
+use trellis_client::wallet::{
+    MapFile, Nodes, Notary, Verifier, Wallet, format_amount, parse_amount,
+};
 use trellis_ledger::trust::Restarts;
 use trellis_ledger::{AssetId, Genesis, Hash, PublicKey, Rulebook};
 
@@ -31,6 +34,7 @@ use crate::remote::Access;
 const SETTINGS: &str = "wallet.toml";
 const GENESIS: &str = "genesis.json";
 const DRAFTS: &str = "drafts";
+const NAMED_NODE_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -145,6 +149,7 @@ impl Home {
             found == settings.network,
             "the node belongs to network {found}; check the hash and the URLs"
         );
+        self.check_firm(settings, &genesis).await?;
         self.save(settings, &genesis)?;
         let forgotten = BTreeMap::<String, u64>::new();
         files::write_json(&self.last_ledgers_file(settings), &forgotten)?;
@@ -200,9 +205,75 @@ impl Home {
             .join("payments")
             .join(network.to_string())
             .join(key.public().address());
-        let wallet = Wallet::open(key, network, connection.nodes.clone(), &folder).await?;
+        self.check_named_node(connection).await?;
+        let (verifier, nodes) = (
+            connection.verifier(&connection.firm)?,
+            connection.nodes.clone(),
+        );
+        let wallet = Wallet::open_with(key, &connection.genesis, verifier, nodes, &folder).await?;
+        if let Some(time_ms) = self.keyring().made_ms(name)? {
+            wallet.note_key_made(time_ms);
+        }
         wallet.expect(self.drafts_of(&wallet.address().0)?);
         Ok(wallet)
+    }
+
+    /// For a payment that no journal has.
+    pub async fn notary(&self, connection: &Connection) -> Result<Notary> {
+        self.check_named_node(connection).await?;
+        let verifier = connection.verifier(&connection.firm)?;
+        Ok(Notary::new(
+            connection.nodes.clone(),
+            &connection.genesis,
+            verifier,
+        ))
+    }
+
+    /// Other commands find their node by this variable. Whoever sets it to try something on another network must not pay here.
+    async fn check_named_node(&self, connection: &Connection) -> Result<()> {
+        const ADVICE: &str = "a wallet pays only at the nodes that `trellis wallet connect` has saved; unset TRELLIS_NODE, or use another --home";
+        let Some(url) = std::env::var("TRELLIS_NODE")
+            .ok()
+            .filter(|it| !it.is_empty())
+        else {
+            return Ok(());
+        };
+        let node = self.access.client(&url).context(ADVICE)?;
+        if !connection.nodes.last_ledgers().contains_key(node.url())
+            && let Ok(Ok(named)) = tokio::time::timeout(NAMED_NODE_TIME, node.genesis()).await
+        {
+            ensure!(
+                named.hash() == connection.genesis.hash(),
+                "{url} belongs to another network than this wallet, and {ADVICE}"
+            );
+        }
+        Ok(())
+    }
+
+    /// A firm can have joined since the genesis. If the trust map cannot be followed yet, as before a restart is installed,
+    /// the settings must still be saved.
+    async fn check_firm(&self, settings: &Settings, genesis: &Genesis) -> Result<()> {
+        let mut verifier =
+            Verifier::new(genesis, &settings.firm).with_restarts(self.restarts(&settings.network)?);
+        let nodes = self.nodes(settings)?;
+        if nodes.network(genesis).await.is_ok() && nodes.update(&mut verifier).await.is_ok() {
+            let firms = Vec::from_iter(
+                verifier
+                    .newest()
+                    .roster
+                    .map()
+                    .firms
+                    .iter()
+                    .map(|it| &*it.name),
+            );
+            let firm = &*settings.firm;
+            ensure!(
+                firms.contains(&firm),
+                "the network has no firm called {firm:?}; it has {}",
+                firms.join(", ")
+            );
+        }
+        Ok(())
     }
 
     fn last_ledgers_file(&self, settings: &Settings) -> PathBuf {

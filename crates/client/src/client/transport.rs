@@ -70,6 +70,14 @@ pub enum ClientError {
         /// The node's URL.
         url: String,
     },
+    /// The node has given a final answer that nothing proves, and too few of the other nodes have given the same.
+    #[error(
+        "only {url} has given a final answer, and nothing proves it; list nodes that can bear it out"
+    )]
+    Unwitnessed {
+        /// The node's URL.
+        url: String,
+    },
     /// A change of the trust map that the node gave has no valid proof.
     #[error(transparent)]
     MapChange(#[from] FollowError),
@@ -80,7 +88,9 @@ impl ClientError {
     pub fn may_retry(&self) -> bool {
         match self {
             ClientError::Api(error) => error.retry,
-            ClientError::Settings(_) | ClientError::Forgotten { .. } => false,
+            ClientError::Settings(_)
+            | ClientError::Forgotten { .. }
+            | ClientError::Unwitnessed { .. } => false,
             ClientError::MapChange(_)
             | ClientError::Unreachable { .. }
             | ClientError::Silent { .. }

@@ -5,10 +5,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::{MutexGuard, Notify};
+use tokio::sync::{MutexGuard, Notify, oneshot};
 use trellis_ledger::{AssetId, Payment, PublicKey};
 
-use super::baton::Lease;
 use super::clock::Clock;
 use super::journal::Record;
 use super::nodes::PATIENCE;
@@ -23,7 +22,8 @@ const LISTING_LIFE: Duration = Duration::from_secs(30);
 pub(super) struct Account {
     owner: PublicKey,
     pub asset: AssetId,
-    pub lease: Mutex<Lease>,
+    /// The next leader takes them all.
+    pub followers: Mutex<Vec<Follower>>,
     purse: Mutex<Purse>,
     /// Payers are served in order, so that small payments cannot starve a large one.
     turn: tokio::sync::Mutex<Turn>,
@@ -35,10 +35,20 @@ pub(super) struct Account {
     confirmed_in: AtomicU64,
 }
 
+/// A payment that is signed and reserved, and that nobody has seen or recorded.
+pub(super) struct Follower {
+    pub key: Vec<u8>,
+    pub record: Record,
+    /// Gets its leader's key, once both are on disk. If this is dropped, its order is signed afresh.
+    pub recorded: oneshot::Sender<Vec<u8>>,
+}
+
 #[derive(Default)]
 pub(super) struct Turn {
     pub clock: Clock,
     listed: Option<Instant>,
+    /// The URL of the node that gave the listing.
+    lister: String,
     /// Where the listing goes on.
     cursor: Option<String>,
     /// The last output listed, by what the listing is in the order of.
@@ -46,15 +56,12 @@ pub(super) struct Turn {
 }
 
 impl Account {
-    pub fn new(owner: PublicKey, asset: AssetId, inherited_ms: u64) -> Account {
+    pub fn new(owner: PublicKey, asset: AssetId) -> Account {
         let (purse, turn, waiting, settled, doubted, confirmed_in) = Default::default();
         Account {
             owner,
             asset,
-            lease: Mutex::new(Lease {
-                inherited_ms,
-                ..Lease::default()
-            }),
+            followers: Mutex::default(),
             purse,
             turn,
             waiting,
@@ -81,17 +88,17 @@ impl Account {
         self.waiting.load(SeqCst) + 1
     }
 
-    /// Whether any payment is waiting or in flight, besides the one whose turn it is.
-    pub fn is_busy(&self) -> bool {
-        self.waiting() > 1 || self.has_in_flight()
-    }
-
     pub fn has_in_flight(&self) -> bool {
         self.purse.lock().in_flight() > 0
     }
 
-    pub fn turn_if_idle(&self) -> Option<MutexGuard<'_, Turn>> {
-        self.turn.try_lock().ok().filter(|_| !self.is_busy())
+    /// A turn after all who are waiting, which does not count as a payment's.
+    pub async fn queue_uncounted(&self) -> MutexGuard<'_, Turn> {
+        self.turn.lock().await
+    }
+
+    pub fn has_followers(&self) -> bool {
+        !self.followers.lock().is_empty()
     }
 
     /// Whether it is reserved, or lately spent.
@@ -110,6 +117,15 @@ impl Account {
 
     pub fn choose(&self, need: &Need) -> Choice {
         self.purse.lock().choose(need, Instant::now())
+    }
+
+    pub fn spend_sparing(&self, baton: Coin, need: &Need) -> Option<Choice> {
+        (self.purse.lock()).spend_sparing(baton, need, Instant::now())
+    }
+
+    /// Gives back the outputs of a payment that nobody has seen.
+    pub fn release(&self, record: &Record) {
+        self.settle(record, Outcome::Expired);
     }
 
     /// Returns when a payment has settled since it last returned.
@@ -172,7 +188,7 @@ impl Account {
         (turn.listed, turn.cursor, turn.last) = (None, None, None);
         // The rejection may be due to a false listing, which the same node would only give again.
         if self.doubted.swap(false, SeqCst) {
-            nodes.move_on();
+            nodes.move_past(&turn.lister);
         }
         self.purse.lock().forget_free();
         self.list_more(turn, nodes).await?;
@@ -203,9 +219,10 @@ impl Account {
                 has_circled.store(true, SeqCst);
                 return Err(node.garbled("its list of outputs goes round in a circle"));
             }
-            Ok(page)
+            Ok((page, node.url().to_owned()))
         });
-        let page = page.await?;
+        let (page, lister) = page.await?;
+        turn.lister = lister;
         if has_circled.load(SeqCst) {
             // The earlier pages are not to be believed either, so the listing starts again at the node that has answered.
             turn.listed = None;

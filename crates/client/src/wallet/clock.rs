@@ -1,19 +1,18 @@
 //! Learning the time from the nodes, and choosing an expiry. Ledgers judge it by their close times, so it is reckoned from
 //! the latest of those.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use trellis_ledger::{Genesis, Hash, JunkRules, Verifier};
 
 use super::proof::updated;
+use super::staleness::{now_ms, stalled_since};
 use super::{Nodes, WalletError};
 use crate::api::Network;
 use crate::{Client, ClientError};
 
 const POLL: Duration = Duration::from_millis(200);
-/// Even an idle network closes a ledger every 8 s. A node whose last one is older than this may be stalled.
-const STALE_MS: u64 = 10_000;
 
 impl Nodes {
     /// The network's latest close time and rules, from a node that is not stalled if there is one. Later requests go to that
@@ -28,18 +27,17 @@ impl Nodes {
             check_time(&node, &reply, genesis).await?;
             Ok(reply)
         };
-        self.ask_the_newest(read, stalled_since).await
+        self.ask_the_newest(read, |it| stalled_since(it.close_time_ms))
+            .await
     }
 
     /// Makes a node that is not stalled the first to be asked, if there is one.
     pub(super) async fn leave_a_stalled_node(&self) -> Result<(), ClientError> {
         let read = |node: Client| async move { node.network().await };
-        self.ask_the_newest(read, stalled_since).await.map(drop)
+        self.ask_the_newest(read, |it| stalled_since(it.close_time_ms))
+            .await
+            .map(drop)
     }
-}
-
-fn stalled_since(reply: &Network) -> Option<u64> {
-    (age_ms(reply) > STALE_MS).then_some(reply.close_time_ms)
 }
 
 /// A payment whose expiry is far ahead is neither taken nor expired, and ties its inputs up until then. So a time that is
@@ -125,9 +123,4 @@ impl Clock {
 
 fn age_ms(latest: &Network) -> u64 {
     now_ms().saturating_sub(latest.close_time_ms)
-}
-
-fn now_ms() -> u64 {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH);
-    now.unwrap_or_default().as_millis() as u64
 }

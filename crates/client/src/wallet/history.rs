@@ -1,19 +1,23 @@
 //! Looking in the key's history for payments that the journal lacks.
 
+use std::collections::BTreeMap;
+
 use trellis_ledger::{AssetId, Hash, PublicKey};
 
 use super::journal::Journal;
 use super::purse::Coin;
-use super::{Nodes, WalletError};
+use super::{Nodes, Notary, WalletError};
 use crate::api::{Balances, ErrorCode, HistoryEntry, MAX_PAGE, OutputStatus};
 use crate::{Client, ClientError};
 
 /// Most checks find a payment or two since the last.
 const FIRST_PAGE: u32 = 16;
 
-/// What else one node must say, before its history is read. Its reads never go backward, so the history is no older.
+/// What else a node must say, before its history is read. Its reads never go backward, so the history is no older.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Also {
+    /// No baton guards the next payment, so the history alone must. All the nodes are then read, back to where they all last were.
+    pub is_thorough: bool,
     /// It must have a ledger that closed after this time.
     pub closed_after_ms: Option<u64>,
     /// It is to list the oldest unspent outputs of this asset.
@@ -32,58 +36,233 @@ pub(super) struct Findings {
     pub oldest: Vec<Coin>,
     /// The journal's batons that are spent, or that a node had made up.
     pub gone_batons: Vec<Coin>,
-    /// The journal has never been checked, the key's money is older than all that the node remembers, and it has not paid
-    /// since. So nothing tells a cleared journal from that of a key which has never paid.
-    pub is_blind: bool,
+    /// The node has forgotten a time in which the key may have paid, or its history does not add up to the key's balances.
+    pub is_partial: bool,
+    /// The wallet has several nodes, and each has shown a whole history with nothing unrecorded.
+    pub is_unanimous: bool,
+    /// A receipt proves the first of `unrecorded`.
+    is_proved: bool,
+    url: String,
 }
 
-/// Reads back to the ledger up to which the journal was last checked, so each stranger's dust is read once. It makes do with
-/// what a node remembers, unless that leaves it blind and another node has the rest.
-pub(super) async fn examine(
-    nodes: &Nodes,
-    journal: &Journal,
-    owner: &PublicKey,
-    also: Also,
-) -> Result<Findings, WalletError> {
-    let read = |node: Client, may_be_short: bool| async move {
+impl Findings {
+    pub fn is_clean(&self) -> bool {
+        !self.is_partial && self.unrecorded.is_empty()
+    }
+
+    /// Of several nodes' findings, the highest counts. A payment that no receipt proves may be made up.
+    fn rank(&self) -> (bool, bool, bool) {
+        (self.is_proved, self.is_clean(), !self.unrecorded.is_empty())
+    }
+}
+
+/// The outer error is the node's, and the inner one the journal's.
+type Reading = Result<Result<Findings, WalletError>, ClientError>;
+
+pub(super) struct History<'a> {
+    pub nodes: &'a Nodes,
+    pub notary: &'a Notary,
+    pub journal: &'a Journal,
+    pub owner: &'a PublicKey,
+    /// The key has signed nothing before this time.
+    pub key_made_ms: Option<u64>,
+}
+
+impl History<'_> {
+    /// Reads back to the ledger up to which the journal was last checked, so a stranger's dust is not read again and again.
+    pub async fn examine(&self, also: Also) -> Result<Findings, WalletError> {
+        let standing = self.journal.standing();
+        let since = (standing.witnessed.filter(|_| also.is_thorough)).unwrap_or(standing.checked);
+        let read = |node: Client| async move { self.examine_at(&node, since, also).await };
+        let mut best = self.nodes.ask(read).await??;
+        if best.is_proved || !also.is_thorough && best.unrecorded.is_empty() {
+            return Ok(best);
+        }
+        let others = (self.nodes).ask_the_others(&best.url, self.notary.witnesses() - 1, read);
+        let others = Result::<Vec<_>, _>::from_iter(others.await)?;
+        let clean = others
+            .iter()
+            .chain([&best])
+            .filter(|it| it.is_clean())
+            .count();
+        // A ledger that one node makes up must not hide the history up to there.
+        let newest = others.iter().map(|it| it.as_of.max(since)).max();
+        let as_of = best.as_of.min(newest.unwrap_or(u64::MAX));
+        for other in others {
+            if other.rank() > best.rank() {
+                best = other;
+            }
+        }
+        Ok(Findings {
+            as_of: if best.is_proved {
+                best.as_of
+            } else {
+                best.as_of.min(as_of)
+            },
+            is_unanimous: clean > 1 && clean == self.nodes.count(),
+            ..best
+        })
+    }
+
+    async fn examine_at(&self, node: &Client, since: u64, also: Also) -> Reading {
         if let Some(ms) = also.closed_after_ms
             && node.network().await?.close_time_ms <= ms
         {
             return Err(ErrorCode::NotYet.because("the node lags").into());
         }
-        let mut oldest = Vec::new();
+        let (mut oldest, url) = (Vec::new(), node.url().to_owned());
         if also.oldest_of.is_some() {
-            let page = node.outputs(owner, also.oldest_of, 0, MAX_PAGE).await?;
+            let page = node
+                .outputs(self.owner, also.oldest_of, 0, MAX_PAGE)
+                .await?;
             oldest.extend(page.outputs.iter().map(Coin::from));
         }
-        let node = &node;
-        let history = || async move {
-            match read_history(node, journal, owner, None).await {
-                Err(error) if may_be_short && is_forgotten(&error) => {
-                    // A node that keeps no indexes at all refuses this too.
-                    let held = node.balances(owner).await?;
-                    read_history(node, journal, owner, Some(held)).await
-                }
-                found => found,
-            }
-        };
-        let first = match history().await? {
-            Ok(found) if found.has_expected || also.checks_batons => Findings { oldest, ..found },
-            found => return Ok(found.map(|found| Findings { oldest, ..found })),
+        let first = match self
+            .read(node, since)
+            .await?
+            .map(|it| Findings { oldest, url, ..it })
+        {
+            Ok(found) if found.has_expected || also.checks_batons => found,
+            found => return Ok(found),
         };
         // A lost payment may spend a baton at any moment, so the history is read once more after the batons.
-        let gone_batons = gone_batons(node, journal, owner).await?;
-        Ok(history().await?.map(|later| Findings {
+        let gone_batons = gone_batons(node, self.journal, self.owner).await?;
+        Ok(self.read(node, since).await?.map(|later| Findings {
             unrecorded: later.unrecorded,
+            is_proved: later.is_proved,
             gone_batons,
             ..first
         }))
-    };
-    let found = nodes.ask(|node| read(node, true)).await??;
-    if found.is_blind {
-        return (nodes.ask(|node| read(node, false)).await).unwrap_or(Ok(found));
     }
-    Ok(found)
+
+    /// Reads the entries after the ledger `since`, as far as the node remembers them.
+    async fn read(&self, node: &Client, since: u64) -> Reading {
+        let is_new = |entry: &&HistoryEntry| entry.ledger > since;
+        let (mut found, mut cursor, mut has_paid) = (Findings::default(), None::<String>, false);
+        let mut unexplained = None;
+        if since == 0 {
+            unexplained = Some(Unexplained::from(node.balances(self.owner).await?));
+        }
+        loop {
+            let limit = cursor.as_ref().map_or(FIRST_PAGE, |_| MAX_PAGE);
+            let page = match node.history(self.owner, cursor.as_deref(), limit).await {
+                Err(error) if is_forgotten(&error) => match (&cursor, &unexplained) {
+                    // This gives the ledger that the next try reflects. A node that keeps no indexes at all refuses it too.
+                    (None, None) => {
+                        unexplained = Some(node.balances(self.owner).await?.into());
+                        continue;
+                    }
+                    (_, held) => {
+                        found.as_of = found.as_of.max(held.as_ref().map_or(0, |it| it.as_of));
+                        found.is_partial = !self.remembers_enough(node, has_paid).await?;
+                        return Ok(Ok(found));
+                    }
+                },
+                page => page?,
+            };
+            if cursor.is_none() {
+                found.as_of = page.as_of;
+            }
+            let (expected, others) = self.spends_in(page.entries.iter().filter(is_new));
+            found.has_expected |= !expected.is_empty();
+            has_paid |= !others.is_empty();
+            match self.journal.lacking(others) {
+                Ok(unrecorded) => found.unrecorded = unrecorded,
+                Err(error) => return Ok(Err(error)),
+            }
+            if let Some(&id) = found.unrecorded.first() {
+                found.is_proved = self.is_signed_by_the_key(node, id, &page.entries).await;
+                return Ok(Ok(found));
+            }
+            unexplained
+                .iter_mut()
+                .for_each(|it| it.take_off(&page.entries));
+            match page.entries.last().filter(is_new) {
+                Some(last) if page.more => cursor = Some(last.cursor.clone()),
+                _ => {
+                    found.is_partial = since == 0 && unexplained.is_some_and(|it| it.is_any());
+                    return Ok(Ok(found));
+                }
+            }
+        }
+    }
+
+    /// Those that the wallet expects, and the others.
+    fn spends_in<'a>(
+        &self,
+        entries: impl Iterator<Item = &'a HistoryEntry>,
+    ) -> (Vec<Hash>, Vec<Hash>) {
+        (entries.filter(|entry| entry.movements.iter().any(|it| it.spent.0 > 0)))
+            .filter_map(|entry| entry.payment)
+            .partition(|id| self.journal.expected.lock().contains(id))
+    }
+
+    async fn is_signed_by_the_key(
+        &self,
+        node: &Client,
+        id: Hash,
+        entries: &[HistoryEntry],
+    ) -> bool {
+        let ledger = entries
+            .iter()
+            .find(|it| it.payment == Some(id))
+            .map_or(0, |it| it.ledger);
+        let receipt = self.notary.receipt(node, id, ledger).await;
+        receipt.is_ok_and(|it| it.payment.view().lists_signer(self.owner))
+    }
+
+    /// Whether a node that has forgotten old ledgers has all those in which a lost payment could be. `has_paid` says that it
+    /// shows a payment which the journal has, so that a journal which was never checked is no older than that.
+    async fn remembers_enough(&self, node: &Client, has_paid: bool) -> Result<bool, ClientError> {
+        let standing = self.journal.standing();
+        let known = (standing.witnessed.filter(|_| standing.has_gap)).unwrap_or(standing.checked);
+        let reply = match (known, self.key_made_ms) {
+            (0, _) if has_paid => Ok(()),
+            (0, None) => return Ok(false),
+            (0, made_ms) => node.statement(self.owner, made_ms, made_ms).await.map(drop),
+            _ => (node
+                .history_after(self.owner, Some(&format!("{known}-0")), 1)
+                .await)
+                .map(drop),
+        };
+        match reply {
+            Err(error) if is_forgotten(&error) => Ok(false),
+            reply => reply.map(|()| true),
+        }
+    }
+}
+
+/// What the key held at one ledger, less what the entries so far account for.
+struct Unexplained {
+    as_of: u64,
+    amounts: BTreeMap<AssetId, i128>,
+}
+
+impl From<Balances> for Unexplained {
+    fn from(held: Balances) -> Unexplained {
+        Unexplained {
+            as_of: held.as_of,
+            amounts: held
+                .balances
+                .iter()
+                .map(|it| (it.asset, it.amount.0.into()))
+                .collect(),
+        }
+    }
+}
+
+impl Unexplained {
+    fn take_off(&mut self, entries: &[HistoryEntry]) {
+        let counted = entries.iter().filter(|entry| entry.ledger <= self.as_of);
+        for moved in counted.flat_map(|entry| &entry.movements) {
+            *self.amounts.entry(moved.asset).or_default() -=
+                i128::from(moved.received.0) - i128::from(moved.spent.0);
+        }
+    }
+
+    fn is_any(&self) -> bool {
+        self.amounts.values().any(|amount| *amount != 0)
+    }
 }
 
 async fn gone_batons(
@@ -107,62 +286,4 @@ async fn gone_batons(
 
 fn is_forgotten(error: &ClientError) -> bool {
     error.code() == Some(ErrorCode::NoIndex)
-}
-
-/// Given what the key `held` just before, it stops where the node's memory does. The outer error is the node's.
-async fn read_history(
-    node: &Client,
-    journal: &Journal,
-    owner: &PublicKey,
-    held: Option<Balances>,
-) -> Result<Result<Findings, WalletError>, ClientError> {
-    let checked = journal.standing().checked;
-    let is_new = |entry: &&HistoryEntry| entry.ledger > checked;
-    let (mut found, mut cursor, mut has_paid) = (Findings::default(), None::<String>, false);
-    // What the entries so far leave unexplained.
-    let mut older = held;
-    loop {
-        let limit = cursor.as_ref().map_or(FIRST_PAGE, |_| MAX_PAGE);
-        let page = match (node.history(owner, cursor.as_deref(), limit).await, &older) {
-            (Err(error), Some(older)) if is_forgotten(&error) => {
-                let has_old_money = older.balances.iter().any(|it| it.amount.0 > 0);
-                found.is_blind = checked == 0 && !has_paid && has_old_money;
-                found.as_of = older.as_of;
-                return Ok(Ok(found));
-            }
-            (page, _) => page?,
-        };
-        if cursor.is_none() {
-            found.as_of = page.as_of;
-        }
-        let spends = (page.entries.iter().filter(is_new))
-            .filter(|entry| entry.movements.iter().any(|it| it.spent.0 > 0))
-            .filter_map(|entry| entry.payment);
-        let (expected, others): (Vec<_>, Vec<_>) =
-            spends.partition(|id| journal.expected.lock().contains(id));
-        found.has_expected |= !expected.is_empty();
-        has_paid |= !others.is_empty();
-        match journal.lacking(others) {
-            Ok(unrecorded) => found.unrecorded = unrecorded,
-            Err(error) => return Ok(Err(error)),
-        }
-        if let Some(older) = &mut older {
-            take_off_what_was_received(older, &page.entries);
-        }
-        match page.entries.last().filter(is_new) {
-            Some(last) if page.more && found.unrecorded.is_empty() => {
-                cursor = Some(last.cursor.clone());
-            }
-            _ => return Ok(Ok(found)),
-        }
-    }
-}
-
-fn take_off_what_was_received(held: &mut Balances, entries: &[HistoryEntry]) {
-    let counted = entries.iter().filter(|entry| entry.ledger <= held.as_of);
-    for moved in counted.flat_map(|entry| &entry.movements) {
-        if let Some(balance) = held.balances.iter_mut().find(|it| it.asset == moved.asset) {
-            balance.amount.0 = balance.amount.0.saturating_sub(moved.received.0);
-        }
-    }
 }

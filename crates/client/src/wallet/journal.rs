@@ -36,6 +36,12 @@ pub(super) struct Record {
     /// Its inputs, with their amounts, for the wallet to take back if it fails.
     pub coins: Vec<Coin>,
     pub outcome: Option<Outcome>,
+    /// The key of the payment that must be confirmed before any node sees this one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leader: Option<Vec<u8>>,
+    /// How many restarts of the network the wallet had been given when it learned the outcome.
+    #[serde(default)]
+    pub restarts: usize,
 }
 
 /// How far the journal is known to agree with the ledger. Older versions kept none.
@@ -43,6 +49,11 @@ pub(super) struct Record {
 pub(super) struct Standing {
     /// Up to this ledger, the key's payments are in the journal, or the user has accepted that they are not.
     pub checked: u64,
+    /// The same, by the word of all the nodes and not of one. Release 0.2.0 kept none, so `checked` stands in.
+    pub witnessed: Option<u64>,
+    /// Since `witnessed`, a node had forgotten some of the history before the wallet could read it.
+    #[serde(default)]
+    pub has_gap: bool,
     pub batons: BTreeMap<AssetId, Baton>,
 }
 
@@ -199,7 +210,7 @@ impl Journal {
         Ok(all_ids.as_ref().is_some_and(|ids| ids.contains(&id)))
     }
 
-    fn id_of(&self, record: &Record) -> Hash {
+    pub fn id_of(&self, record: &Record) -> Hash {
         record.payment.view().id(&self.network)
     }
 
@@ -240,26 +251,29 @@ impl Journal {
         Ok(unanswered)
     }
 
-    /// Blocks until the record is on disk. Callers that arrive during one sync share the next.
-    pub fn put(&self, key: &[u8], record: &Record) -> Result<(), WalletError> {
+    /// Blocks until the records are on disk, all or none. Callers that arrive during one sync share the next.
+    pub fn put(&self, records: &[(Vec<u8>, Record)]) -> Result<(), WalletError> {
         self.check_usable()?;
-        self.write_and_sync(key, record)
+        self.write_and_sync(records)
             .inspect_err(|_| self.has_failed.store(true, Ordering::SeqCst))
     }
 
-    fn write_and_sync(&self, key: &[u8], record: &Record) -> Result<(), WalletError> {
+    fn write_and_sync(&self, records: &[(Vec<u8>, Record)]) -> Result<(), WalletError> {
         let mut batch = self.database.batch();
-        batch.insert(&self.records, key, serde_json::to_vec(record)?);
-        match record.outcome {
-            None => batch.insert(&self.open, key, []),
-            Some(_) => batch.remove(&self.open, key),
-        }
-        if let Some(outcome @ Outcome::Confirmed { .. }) = &record.outcome {
-            let by_id = confirmation_key(self.id_of(record));
-            batch.insert(&self.records, by_id, serde_json::to_vec(outcome)?);
+        for (key, record) in records {
+            let key = key.as_slice();
+            batch.insert(&self.records, key, serde_json::to_vec(record)?);
+            match record.outcome {
+                None => batch.insert(&self.open, key, []),
+                Some(_) => batch.remove(&self.open, key),
+            }
+            if let Some(outcome @ Outcome::Confirmed { .. }) = &record.outcome {
+                let by_id = confirmation_key(self.id_of(record));
+                batch.insert(&self.records, by_id, serde_json::to_vec(outcome)?);
+            }
         }
         batch.commit()?;
-        self.unsynced.lock().push(key.to_vec());
+        (self.unsynced.lock()).extend(records.iter().map(|(key, _)| key.clone()));
         let ticket = self.written.fetch_add(1, Ordering::SeqCst) + 1;
         let mut synced = self.synced.lock();
         if *synced < ticket {

@@ -1,7 +1,7 @@
 //! A wallet: one key, the outputs that it owns, and a record of what it has sent.
 //!
 //! [`Wallet::pay`] reserves outputs, signs, writes the payment to disk, and only then sends it, to one node after
-//! another, until it has a final answer. If that is later than usual, it asks a second node without waiting for the
+//! another, until a receipt or other nodes bear a final answer out. If that is later than usual, it asks a second node without waiting for the
 //! first. An idempotency key stands for one payment's bytes for ever: the wallet never
 //! signs a second under the same key, whatever a node says, so neither a crash nor a lying node can make it pay twice.
 //! If its journal lacks payments of its key, as after a restore, it decides no new key until [`Wallet::resume`].
@@ -22,6 +22,7 @@
 mod account;
 mod amount;
 mod baton;
+mod claims;
 mod clock;
 mod error;
 mod guard;
@@ -29,21 +30,27 @@ mod hedging;
 mod history;
 mod incoming;
 mod journal;
-mod lapse;
 mod nodes;
+mod notary;
 mod order;
 mod origin;
 mod paying;
 mod proof;
 mod purse;
+mod sending;
+mod shared;
+mod signing;
+mod staleness;
 #[cfg(test)]
 mod tests;
 mod used_keys;
+mod word;
 
 pub use amount::{AmountError, format_amount, parse_amount};
 pub use error::{MAX_KEY_BYTES, WalletError};
 pub use incoming::Incoming;
 pub use nodes::{Attempt, Nodes};
+pub use notary::Notary;
 pub use order::{Order, Outcome, Paid, Source};
 pub use origin::Origin;
 pub use paying::Wallet;

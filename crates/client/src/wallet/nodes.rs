@@ -1,6 +1,6 @@
 //! Several nodes as one: a request that fails at one, or is late there, goes to the next.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -13,14 +13,11 @@ use trellis_ledger::{Hash, Payment};
 
 use super::Outcome;
 use super::hedging::{Hedging, RECHECK};
-use super::lapse::outcome_by_inputs;
-use crate::api::{ErrorCode, PaymentStatus};
+use super::word::{Asking, final_word};
 use crate::{Client, ClientError};
 
 /// How long a read goes on trying.
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
-/// How long a node holds its reply while a payment is pending.
-const WAIT: Duration = Duration::from_secs(10);
 /// How long a read looks for a node that is not stalled.
 const SECOND_OPINION: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -42,16 +39,28 @@ struct Shared {
 
 /// One try of a request, at one node.
 pub struct Attempt {
-    /// Its place among the clients that [`Nodes::new`] was given.
+    /// Its place among the different clients that [`Nodes::new`] was given.
     pub node: usize,
     /// A hedge, or a second round of the nodes. That one node is down is no reason to give way at the next, so moving
     /// on within the first round is not a repeat.
     pub is_repeat: bool,
 }
 
+impl Attempt {
+    pub(super) fn asking(&self) -> Asking {
+        if self.is_repeat {
+            Asking::SendingAgain
+        } else {
+            Asking::Sending
+        }
+    }
+}
+
 impl Nodes {
-    /// At least one of them must keep indexes, as watchers do. The first final answer from any of them is believed.
-    pub fn new(clients: Vec<Client>) -> Result<Nodes, ClientError> {
+    /// At least one of them must keep indexes, as watchers do. List nodes of different firms, since each counts as a witness.
+    pub fn new(mut clients: Vec<Client>) -> Result<Nodes, ClientError> {
+        let mut urls = BTreeSet::new();
+        clients.retain(|it| urls.insert(it.url().to_owned()));
         if clients.is_empty() {
             return Err(ClientError::Settings(
                 "a wallet needs the URL of at least one node".into(),
@@ -129,30 +138,53 @@ impl Nodes {
         Ok(newest)
     }
 
-    /// Has later requests begin at the next node.
-    pub(super) fn move_on(&self) {
-        let next = (self.shared.favourite.load(Ordering::Relaxed) + 1) % self.clients.len();
-        self.shared.favourite.store(next, Ordering::Relaxed);
+    /// The replies of the nodes other than the one at `url`. It waits some seconds until `enough` have come, and then a
+    /// moment for the rest.
+    pub(super) async fn ask_the_others<T, F>(
+        &self,
+        url: &str,
+        enough: usize,
+        request: impl Fn(Client) -> F,
+    ) -> Vec<T>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let mut open = FuturesUnordered::new();
+        for node in self.clients.iter() {
+            open.extend((node.url() != url).then(|| request(node.clone())));
+        }
+        let (mut replies, mut deadline) = (Vec::new(), Instant::now() + PATIENCE / 2);
+        while let Ok(Some(reply)) = timeout_at(deadline, open.next()).await {
+            replies.extend(reply);
+            if replies.len() >= enough {
+                deadline = deadline.min(Instant::now() + SECOND_OPINION / 2);
+            }
+        }
+        replies
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.clients.len()
+    }
+
+    /// Has later requests begin at the node after the one at `url`.
+    pub(super) fn move_past(&self, url: &str) {
+        if let Some(place) = self.clients.iter().position(|it| it.url() == url) {
+            (self.shared.favourite).store((place + 1) % self.count(), Ordering::Relaxed);
+        }
     }
 
     /// Sends the same bytes to one node after another until one gives a final answer, however long that takes. It
     /// fails only if every node refuses the request itself, as for a wrong token, or has [forgotten](ClientError::Forgotten) the payment.
+    ///
+    /// The answer is one node's word. A [`Notary`](super::Notary) takes more than that.
     pub async fn deliver(&self, payment: &Payment) -> Result<Outcome, ClientError> {
-        let attempt = |Attempt { node, is_repeat }| async move {
-            let client = &self.clients[node];
-            let answer = if is_repeat {
-                client.submit_again(payment, WAIT).await?
-            } else {
-                client.submit(payment, WAIT).await?
-            };
-            let not_final = || ErrorCode::NotYet.because("no final answer yet").into();
-            let outcome = match &answer.status {
-                PaymentStatus::Unknown { .. } => outcome_by_inputs(client, payment).await?,
-                status => Outcome::of(status),
-            };
-            outcome.ok_or_else(not_final)
-        };
+        let attempt = |it: Attempt| final_word(self.client(&it), payment, it.asking());
         self.deliver_by(attempt).await
+    }
+
+    pub(super) fn client(&self, attempt: &Attempt) -> &Client {
+        &self.clients[attempt.node]
     }
 
     /// [`Nodes::deliver`] for a caller that makes each attempt itself, such as one that sends many payments in a request.

@@ -157,7 +157,7 @@ pub struct Paid {
     pub outcome: Outcome,
 }
 
-/// A node's final answer. To take nobody's word for it, get a [`super::Proof`].
+/// A payment's final answer. To show a confirmation to someone else, get a [`super::Proof`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "status", rename_all = "snake_case")]
 pub enum Outcome {
@@ -178,6 +178,10 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    pub(super) fn is_confirmed(self) -> bool {
+        matches!(self, Outcome::Confirmed { .. })
+    }
+
     pub(super) fn of(status: &PaymentStatus) -> Option<Outcome> {
         match *status {
             PaymentStatus::Confirmed {

@@ -8,6 +8,7 @@ use trellis_ledger::trust::{SealedMap, SealedRulebook};
 use trellis_ledger::{Genesis, Hash, Proof, Verifier};
 
 use super::Nodes;
+use super::staleness::stalled_since;
 use crate::api::ErrorCode;
 use crate::{Client, ClientError};
 
@@ -21,7 +22,8 @@ impl Nodes {
         Ok(())
     }
 
-    /// Updates `verifier`, and gets the charter and the assets with a proof that holds for it.
+    /// Updates `verifier`, and gets the charter and the assets with a proof that holds for it. They are from a node that is
+    /// not stalled, if there is one.
     pub async fn rulebook(&self, verifier: &mut Verifier) -> Result<SealedRulebook, ClientError> {
         let known = &*verifier;
         let ask = |node: Client| async move {
@@ -38,7 +40,8 @@ impl Nodes {
             }
         };
         let sealed;
-        (*verifier, sealed) = self.ask(ask).await?;
+        let stalled = |it: &(Verifier, SealedRulebook)| stalled_since(it.1.header.close_time_ms);
+        (*verifier, sealed) = self.ask_the_newest(ask, stalled).await?;
         Ok(sealed)
     }
 
@@ -72,7 +75,16 @@ impl Nodes {
 }
 
 pub(super) async fn updated(node: &Client, known: &Verifier) -> Result<Verifier, ClientError> {
-    let mut verifier = known.clone();
+    if let Some(anew) = known.anew_for_a_restart()
+        && let Ok(anew) = followed(node, anew).await
+        && anew.supersedes(known)
+    {
+        return Ok(anew);
+    }
+    followed(node, known.clone()).await
+}
+
+async fn followed(node: &Client, mut verifier: Verifier) -> Result<Verifier, ClientError> {
     loop {
         let changes = node.map_changes(verifier.newest().sequence).await?.changes;
         if changes.is_empty() {
@@ -98,11 +110,14 @@ impl MapFile {
     pub fn save(&self, verifier: &Verifier) -> io::Result<()> {
         let lock = File::create(self.0.with_extension("lock"))?;
         lock.lock()?;
-        let saved = self
-            .read()?
-            .last()
-            .map_or(0, |sealed| sealed.header.sequence);
-        if verifier.newest().sequence <= saved {
+        // By time, since a restart can give up ledgers with higher numbers than its own.
+        let age = |maps: &[SealedMap]| {
+            let last = maps
+                .last()
+                .map(|it| (it.header.close_time_ms, it.header.sequence));
+            (last, maps.len())
+        };
+        if age(verifier.maps()) <= age(&self.read()?) {
             return Ok(());
         }
         let draft = self.0.with_extension("new");

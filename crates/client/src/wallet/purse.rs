@@ -157,11 +157,42 @@ impl Purse {
         self.unlisted = unlisted;
     }
 
-    /// Takes the largest outputs first, which keeps the pieces about even, and so all of them useful.
+    /// A baton below the least amount cannot come back as change by itself, so an order for all the rest must go without it.
+    /// The oldest larger output then stands in. Every payment with such a baton spends that too, so that any two conflict.
     pub fn choose(&mut self, need: &Need, now: Instant) -> Choice {
+        let Some(dust) = need.baton.filter(|baton| baton.amount < need.least) else {
+            return self.choose_with(need, None, now);
+        };
+        let larger = self.free.iter().filter(|coin| coin.amount >= need.least);
+        let oldest = larger.min_by_key(|coin| coin.number).copied();
+        match self.choose_with(need, oldest, now) {
+            short @ Choice::Short { .. } if oldest.is_some() => {
+                let need = Need {
+                    baton: oldest,
+                    ..*need
+                };
+                self.spend_sparing(dust, &need, now).unwrap_or(short)
+            }
+            choice => choice,
+        }
+    }
+
+    /// A [`Choice::Spend`] that leaves `spared` alone, if the free outputs allow one.
+    pub fn spend_sparing(&mut self, spared: Coin, need: &Need, now: Instant) -> Option<Choice> {
+        let was_free = self.free.remove(&spared);
+        let choice = self.choose_with(need, None, now);
+        self.free.extend(was_free.then_some(spared));
+        // A false listing can have its number with another amount.
+        let spares = |coins: &[Coin]| coins.iter().all(|it| it.number != spared.number);
+        matches!(&choice, Choice::Spend { coins, .. } if spares(coins)).then_some(choice)
+    }
+
+    /// After the baton and `also`, it takes the largest outputs first. That keeps the pieces about even, and so all of them useful.
+    fn choose_with(&mut self, need: &Need, also: Option<Coin>, now: Instant) -> Choice {
+        let required = Vec::from_iter(need.baton.into_iter().chain(also));
         // A listing that lacks the baton may be stale or false, and one bad output among those swept up would fail the payment.
         let may_sweep = need.baton.is_none_or(|baton| !self.free.insert(baton));
-        let is_no_baton = |coin: &&Coin| need.baton.is_none_or(|it| it.number != coin.number);
+        let is_optional = |coin: &&Coin| required.iter().all(|it| it.number != coin.number);
         let needed = need.total();
         let demand = self.in_flight + need.waiting;
         // Outputs that exist already are better than splitting change to make more.
@@ -171,9 +202,9 @@ impl Purse {
             return Choice::ListMore;
         }
         let (mut coins, mut sum) = (Vec::new(), 0);
-        let largest = self.free.iter().rev().filter(is_no_baton);
-        for coin in need.baton.iter().chain(largest).take(MAX_PARTS) {
-            if sum >= needed || need.is_exactly(sum) {
+        let largest = self.free.iter().rev().filter(is_optional);
+        for coin in required.iter().chain(largest).take(MAX_PARTS) {
+            if coins.len() >= required.len() && (sum >= needed || need.is_exactly(sum)) {
                 break;
             }
             coins.push(*coin);
@@ -195,7 +226,7 @@ impl Purse {
             .min(if may_sweep { MAX_SWEPT } else { 0 })
             .min(MAX_PARTS - coins.len())
             .min(self.free.len() - coins.len());
-        coins.extend(self.free.iter().filter(is_no_baton).take(swept));
+        coins.extend(self.free.iter().filter(is_optional).take(swept));
         let change = self.cut(total(&coins) - need.spend, need, demand, coins.len());
         Choice::Spend { coins, change }
     }

@@ -1,0 +1,20 @@
+# Bug 1102: a wallet took one node's word for a final answer
+
+**Who found it.** A reading of the known limits against the promises.
+
+**How it showed.** A node could say `confirmed` of a payment that it dropped, or `rejected` of one that it kept, whatever other nodes the wallet had.
+
+**The cause.** The first final answer ended the race between nodes.
+
+**The fix.** `confirmed` needs a receipt, or else two nodes. A failure needs one node more than the safety margin. Any quorum's seals count, so that a wallet pays on while its own firm is stalled.
+
+| Other ways to prove a failure | Why not |
+| --- | --- |
+| The page of spent bits, under a sealed header | A new route, and every rejection would wait 75 s for its expiry. It proves nothing if all the inputs are spent |
+| Spend one input to oneself, and get that receipt | A frozen key cannot, which is the commonest cause of an expiry. Nor can a draft's sender |
+
+**The cost.** One receipt for each payment, for which the node hashes that whole ledger. That was not measured. A failure waits while only one of several nodes can be reached.
+
+**The test.** `tests/wallets/no_one_node_decides_an_answer.test.js`.
+
+**What is left.** An only node is believed when it reports a failure, and that test is expected to fail. It is also believed when it confirms a payment behind a restart that the wallet lacks, since the guide promises that such a wallet can pay.

@@ -1,0 +1,65 @@
+// Someone who believes a false `rejected` pays again, and someone who believes a false `confirmed` never pays.
+
+import assert from "node:assert/strict";
+import { after, describe, test } from "node:test";
+
+import { Site, eventually, startNetwork } from "../gateway/processes.js";
+import { knownBug } from "../known_bugs.js";
+import { kindsOfWallet } from "./faces.js";
+import { commandLineWallet, holdings, lyingNode } from "./users.js";
+
+const site = await Site.open();
+const network = await startNetwork(site);
+const [node, second] = network.nodes;
+
+const ANSWERS = [
+  { status: "confirmed", ledger: 1, first_output: 1 },
+  { status: "rejected", rejection: { reason: "wrong_owner", input: 1 }, message: "no" },
+  { status: "expired" },
+];
+
+describe("a wallet whose first node lies", { concurrency: 4, timeout: 300_000 }, () => {
+  after(() => site.close());
+
+  for (const [kind, start] of kindsOfWallet(site, network)) {
+    for (const answer of ANSWERS) {
+      test(`gets past a false ${answer.status}, in ${kind}`, async () => {
+        const { wallet, payee } = await start();
+        assert.deepEqual([await wallet.pay("rent", undefined, { answer, honest: 1 }), await holdings(network, payee)], ["confirmed", "1.00 USD"]);
+      });
+    }
+
+    knownBug(1102, test)(`does not believe a false rejection by its only node, in ${kind}`, async () => {
+      assert.notEqual(await (await start()).wallet.pay("rent", undefined, { answer: ANSWERS[1] }), "rejected");
+    });
+
+    test(`is not stopped by a payment that the node makes up, in ${kind}`, async () => {
+      const { wallet } = await start();
+      const madeUp = { ledger: 2 ** 40, payment: "ab".repeat(32), movements: [{ asset: 0, spent: "5", received: "0" }] };
+      const lie = (path, reply) => void (path.endsWith("/history") && reply.entries.unshift({ ...reply.entries[0], ...madeUp }));
+      for (const invoice of ["january", "february"]) assert.equal(await wallet.pay(invoice, lie, { honest: 1 }), "confirmed");
+    });
+
+    test(`is not stopped by a spent output that the node offers as its baton, in ${kind}`, async () => {
+      const [{ wallet }, stranger] = [await start(), await start()];
+      const { number } = await eventually("it is listed", async () => (await (await fetch(`${node.api}/v1/addresses/${stranger.owner}/outputs`)).json()).outputs[0]);
+      await stranger.wallet.pay("rent");
+      const lie = (path, reply) => void (path.endsWith("/outputs") && (reply.outputs[0].number = number));
+      // It is confirmed only if the honest node was the quicker with its listing.
+      assert.match(await wallet.pay("january", lie, { honest: 1 }), /^(rejected|confirmed)$/);
+      assert.equal(await wallet.pay("february"), "confirmed");
+    });
+  }
+
+  test("does not say `confirmed` without a receipt, even if it has no other node", async () => {
+    const wallet = await commandLineWallet(site, network, [await lyingNode(site, node, () => {}, { answer: ANSWERS[0] })]);
+    assert.notEqual((await wallet("pay", "alice", "bob", "1", "USD", "--timeout", "3")).code, 0);
+  });
+
+  test("sends a draft past a false rejection", async () => {
+    const wallet = await commandLineWallet(site, network, [await lyingNode(site, node, () => {}, { answer: ANSWERS[1] }), second.api]);
+    await wallet("draft", "pay", "bob", "alice", "1", "USD", "--signers", "bob");
+    await wallet("sign", "payment.json", "bob");
+    assert.equal(JSON.parse((await wallet("send", "payment.json", "--json")).out).status, "confirmed");
+  });
+});
