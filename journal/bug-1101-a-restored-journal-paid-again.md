@@ -9,7 +9,7 @@
 **The fix.** Leases are gone. Followers are signed before their leader, recorded with it, and sent once it is confirmed. The leader's bytes depend on theirs, since two copies of one memory draw the same random
 numbers. So a copy either has the very same followers, or needs a leader of its own, which spends the same baton. Bug 140 had turned this design down for its latency.
 
-A journal without a baton reads every node, back to where it last read them all. One of them must remember that whole time. A new journal's history must add up to the key's balances. A key that has paid away
+A journal without a baton reads several nodes, back to where it last did so. One of them must remember that whole time. A new journal's history must add up to the key's balances. A key that has paid away
 all that it had looks new to a forgetful node, so keys now carry the time at which they were made.
 
 **The cost.** By count, and not measured: an order of a wallet that is never idle takes about two and a half ledgers in place of one. A burst takes two, as before, and a lone order one. Each side of an exchange that can spare its

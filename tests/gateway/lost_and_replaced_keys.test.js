@@ -7,6 +7,7 @@ import { after, before, test } from "node:test";
 
 import { Firm, http } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork, trellis } from "./processes.js";
+import { accountSecret } from "./seeds.js";
 
 let site, network, west, successor;
 
@@ -56,6 +57,20 @@ test("a sponsor cannot open a gateway's address for a key of its own", async () 
   const mandate = { network: network.hash, ...JSON.parse(await readFile(inSite("own.json"))).account };
   await writeFile(inSite("mandate.json"), JSON.stringify(mandate));
   assert.match(await refusal(account("open", inSite("mandate.json"), "--key", key)), /keeps that address for another/);
+});
+
+test("`wind-up` does not call the account of a robbed firm settled", async () => {
+  const robbed = new Firm(site, network, "south", sqliteFile(site, "south"));
+  await robbed.setUp([]);
+  await Promise.all([robbed.addCustomer("ann", {}, { USD: "100" }), robbed.addCustomer("bea")]);
+  await eventually("the money is in the account", async () => (await robbed.account()).balances.length === 1);
+  await robbed.gateways[0].kill();
+  const thief = (await network.wallet("new", "thief")).address;
+  await writeFile(inSite("stolen.key"), accountSecret(robbed.dir), { mode: 0o600 });
+  await account("empty", (await robbed.account()).address, "--to", thief, "--key", inSite("stolen.key"));
+  await writeFile(inSite("claims.csv"), `id,address\nbea,${thief}`);
+  await trellis("gateway", "token", robbed.config, "liquidator", "pay");
+  assert.match(await refusal(trellis("gateway", "wind-up", robbed.config, inSite("claims.csv"), "--token", "liquidator")), /still owed 100.00 USD/);
 });
 
 test("a gateway whose certificate a new admin key has revoked fails /ready until it is certified again", async () => {

@@ -43,7 +43,7 @@ pub use deciding::{
 pub use dump::{Line, Logged};
 pub use envelope::{Unreadable, sign_append};
 pub use keys::{AccountKeys, ViewKey};
-pub use posting::{Posted, Stop, post};
+pub use posting::{Posted, Stop, post, reference_within_firm};
 pub use reader::{Extract, Reader};
 pub use receipt::{BookReceipt, BookReceiptError, RecordProof};
 pub use table::{Row, RowChange, Table};

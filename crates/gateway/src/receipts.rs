@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use trellis_books::records::{Answer, Status};
-use trellis_books::{BookReceipt, Id, RecordProof};
+use trellis_books::{BookReceipt, Id, RecordProof, reference_within_firm};
 use trellis_client::wallet::{Nodes, Verifier};
 use trellis_ledger::{Hash, Proof};
 
@@ -46,10 +46,14 @@ impl Receipts {
             }
         };
         let proof = self.prove(&progress.ledger_payment, ledger).await?;
+        Ok(self.with_record(proof, Some(progress.record)))
+    }
+
+    fn with_record(&self, proof: Proof, place: Option<u32>) -> BookReceipt {
         let keys = self.books.seeds().account_keys();
         let record = (keys.iter().rev())
-            .find_map(|it| RecordProof::make(&proof.receipt, &it.view, progress.record).ok());
-        Ok(BookReceipt { proof, record })
+            .find_map(|it| RecordProof::make(&proof.receipt, &it.view, place?).ok());
+        BookReceipt { proof, record }
     }
 
     /// Also for what came from outside the firm, which has no id here.
@@ -58,10 +62,12 @@ impl Receipts {
             return self.of_payment(id).await;
         }
         let proof = self.prove(&entry.ledger_payment, entry.ledger).await?;
-        Ok(BookReceipt {
-            proof,
-            record: None,
-        })
+        // A remittance within the firm is one of the append's records, which are fewer than its bytes.
+        let mut places = 0..proof.receipt.payment.bytes().len() as u32;
+        let reference = <[u8; 16] as hex::FromHex>::from_hex(&entry.reference).map(Id);
+        let is_it =
+            |place: &u32| reference == Ok(reference_within_firm(entry.ledger_payment, *place));
+        Ok(self.with_record(proof, places.find(is_it)))
     }
 
     /// A receipt is proved for a member. Once the sponsor has left the network, another stands in for it.

@@ -25,9 +25,14 @@ const DEAL_ID: Domain = Domain::new("trellis/books-deal-id");
 /// The reference of a remittance. All its firms know the transfer's id, and nobody can give another transfer the same.
 fn reference(deal: &Deal, progress: &Progress) -> Id {
     match deal.route {
-        Route::WithinFirm => Id::of(DEAL_ID.hash_of(&(progress.ledger_payment, progress.record))),
+        Route::WithinFirm => reference_within_firm(progress.ledger_payment, progress.record),
         _ => Id::of(progress.ledger_payment),
     }
+}
+
+/// That of a remittance which has no transfer, and is this `record` of that `append`.
+pub fn reference_within_firm(append: Hash, record: u32) -> Id {
+    Id::of(DEAL_ID.hash_of(&(append, record)))
 }
 
 fn trade_id(deal: &Deal, progress: &Progress) -> Id {

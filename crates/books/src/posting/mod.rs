@@ -13,6 +13,8 @@ mod payouts;
 mod reviews;
 mod treasury;
 
+pub use deals::reference_within_firm;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use trellis_ledger::accounts::{Basis, Outcome, Terms};

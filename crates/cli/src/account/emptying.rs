@@ -7,7 +7,7 @@ use trellis_client::api::{Address, PaymentStatus};
 use trellis_client::wallet::format_amount;
 use trellis_ledger::accounts::{Act, Action, Append, Effect, Move, Payee, Step, Terms};
 
-use super::{WAIT, network_with_accounts};
+use super::node::{WAIT, network_with_accounts};
 use crate::remote::Remote;
 use crate::signer::Signer;
 

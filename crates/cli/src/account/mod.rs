@@ -1,28 +1,26 @@
 //! `trellis account`: opening a settlement account, replacing its key, and looking at accounts.
 
 mod emptying;
+mod node;
 mod recovery;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use trellis_client::Client;
-use trellis_client::api::{AccountInfo, Address, MAX_PAGE, Network, PaymentStatus};
+use trellis_client::api::{AccountInfo, Address, MAX_PAGE, PaymentStatus};
 use trellis_client::wallet::format_amount;
-use trellis_ledger::accounts::{
-    ACCOUNTS_PROTOCOL, AccountOrigin, Act, Action, Mandate, Opening, Rekeying,
-};
+use trellis_ledger::accounts::{AccountOrigin, Act, Action, Mandate, Opening, Rekeying};
 use trellis_ledger::{Domain, Hash, PublicKey, Rejection};
 
+use self::node::{WAIT, network_with_accounts};
 use crate::files;
 use crate::remote::{Remote, block_on};
 use crate::signer::Signer;
 
 const LABEL: Domain = Domain::new("trellis/account-label");
-const WAIT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -160,15 +158,6 @@ impl MandateFile {
     fn address(&self) -> PublicKey {
         self.origin.address(&self.network)
     }
-}
-
-async fn network_with_accounts(node: &Client) -> Result<Network> {
-    let network = node.network().await?;
-    ensure!(
-        network.charter.protocol >= ACCOUNTS_PROTOCOL,
-        "accounts need version {ACCOUNTS_PROTOCOL} of the protocol; the firms move to it with `trellis trust plan --charter protocol={ACCOUNTS_PROTOCOL}`"
-    );
-    Ok(network)
 }
 
 async fn all_accounts(node: &Client, sponsor: Option<&str>) -> Result<Vec<AccountInfo>> {

@@ -12,7 +12,7 @@ use trellis_ledger::accounts::{Act, Action, Rekeying};
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Hash, OWN_KEYS_PROTOCOL, Payment, PublicKey, Signature};
 
-use super::WAIT;
+use super::node::WAIT;
 use crate::files;
 use crate::remote::Remote;
 use crate::signer::Signer;

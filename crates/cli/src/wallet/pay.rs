@@ -193,7 +193,10 @@ impl Sending {
             })) => {
                 let [needed, available] =
                     [needed, available].map(|units| Money::new(&connection.rulebook, asset, units));
-                let text = format!("not sent: {from} needs {needed}, and has {available}");
+                let mut text = format!("not sent: {from} needs {needed}, and has {available}");
+                if matches!(order.source, Source::Issue | Source::Freeze { .. }) {
+                    text += ". It would get that back. `trellis wallet draft` can use an output of any other asset instead";
+                }
                 (
                     text,
                     json!({ "status": "insufficient", "needed": needed, "available": available }),

@@ -16,12 +16,12 @@ use crate::api::OutputStatus;
 
 const POLL: Duration = Duration::from_millis(250);
 
-const THOROUGH: Also = Also {
-    is_thorough: true,
-    closed_after_ms: None,
-    oldest_of: None,
-    checks_batons: false,
-};
+fn thorough() -> Also {
+    Also {
+        is_thorough: true,
+        ..Also::default()
+    }
+}
 
 /// How the next payment may go.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,7 +88,7 @@ impl Guard<'_> {
         }
         let also = Also {
             closed_after_ms: Some(expire_ms),
-            ..THOROUGH
+            ..thorough()
         };
         self.check(account, also).await?;
         self.change(account.asset, |baton| baton.followers_expire_ms = 0)
@@ -144,8 +144,12 @@ impl Guard<'_> {
             let read = |node: Client| async move { node.output(input).await };
             self.history.nodes.ask(read).await?.status
         };
+        let everywhere = Also {
+            asks_all: true,
+            ..thorough()
+        };
         match status {
-            OutputStatus::Spent if !self.check(account, THOROUGH).await?.is_unanimous => {
+            OutputStatus::Spent if !self.check(account, everywhere).await?.is_unanimous => {
                 Err(WalletError::JournalBehind(Vec::new()))
             }
             OutputStatus::Unspent { output }
@@ -163,7 +167,7 @@ impl Guard<'_> {
         self.history.nodes.leave_a_stalled_node().await?;
         let also = Also {
             checks_batons: true,
-            ..THOROUGH
+            ..thorough()
         };
         let found = self.history.examine(also).await?;
         self.note(&found, also)?;

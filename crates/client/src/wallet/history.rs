@@ -1,23 +1,33 @@
 //! Looking in the key's history for payments that the journal lacks.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use tokio::time::timeout;
 use trellis_ledger::{AssetId, Hash, PublicKey};
 
 use super::journal::Journal;
 use super::purse::Coin;
+use super::staleness::stalled_since;
 use super::{Nodes, Notary, WalletError};
 use crate::api::{Balances, ErrorCode, HistoryEntry, MAX_PAGE, OutputStatus};
 use crate::{Client, ClientError};
 
 /// Most checks find a payment or two since the last.
 const FIRST_PAGE: u32 = 16;
+/// A node that has not shown a ledger by then is no witness.
+const WITNESS_TIME: Duration = Duration::from_secs(5);
 
 /// What else a node must say, before its history is read. Its reads never go backward, so the history is no older.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Also {
-    /// No baton guards the next payment, so the history alone must. All the nodes are then read, back to where they all last were.
+    /// No baton guards the next payment, so the history alone must. Several nodes are then read, back to where several last were.
     pub is_thorough: bool,
+    /// No fewer than all the nodes will do for that.
+    pub asks_all: bool,
+    /// Its whole history must add up to the key's balances. That shows a cut where no second node can.
+    pub adds_up: bool,
     /// It must have a ledger that closed after this time.
     pub closed_after_ms: Option<u64>,
     /// It is to list the oldest unspent outputs of this asset.
@@ -42,6 +52,7 @@ pub(super) struct Findings {
     pub is_unanimous: bool,
     /// A receipt proves the first of `unrecorded`.
     is_proved: bool,
+    is_stalled: bool,
     url: String,
 }
 
@@ -54,6 +65,15 @@ impl Findings {
     fn rank(&self) -> (bool, bool, bool) {
         (self.is_proved, self.is_clean(), !self.unrecorded.is_empty())
     }
+}
+
+/// How many more nodes must be read.
+fn lacking<'a>(all: impl IntoIterator<Item = &'a Findings>, enough: usize) -> usize {
+    let weight = |it: &Findings| match it.is_proved {
+        true => enough,
+        false => usize::from(it.is_clean() && !it.is_stalled),
+    };
+    enough.saturating_sub(all.into_iter().map(weight).sum())
 }
 
 /// The outer error is the node's, and the inner one the journal's.
@@ -73,35 +93,61 @@ impl History<'_> {
     pub async fn examine(&self, also: Also) -> Result<Findings, WalletError> {
         let standing = self.journal.standing();
         let since = (standing.witnessed.filter(|_| also.is_thorough)).unwrap_or(standing.checked);
-        let read = |node: Client| async move { self.examine_at(&node, since, also).await };
-        let mut best = self.nodes.ask(read).await??;
-        if best.is_proved || !also.is_thorough && best.unrecorded.is_empty() {
-            return Ok(best);
+        let (mut all, enough) = (Vec::new(), self.notary.witnesses());
+        if also.is_thorough && enough > 1 {
+            all = self.witnesses(since, also).await?;
         }
-        let others = (self.nodes).ask_the_others(&best.url, self.notary.witnesses() - 1, read);
-        let others = Result::<Vec<_>, _>::from_iter(others.await)?;
-        let clean = others
-            .iter()
-            .chain([&best])
-            .filter(|it| it.is_clean())
-            .count();
-        // A ledger that one node makes up must not hide the history up to there.
-        let newest = others.iter().map(|it| it.as_of.max(since)).max();
-        let as_of = best.as_of.min(newest.unwrap_or(u64::MAX));
-        for other in others {
-            if other.rank() > best.rank() {
-                best = other;
+        if lacking(&all, enough) > 0 {
+            let also = Also {
+                adds_up: since == 0,
+                ..also
+            };
+            let read = |node: Client| async move { self.examine_at(&node, since, also).await };
+            let one = self.nodes.ask(read).await??;
+            if !also.is_thorough && !one.is_proved && !one.unrecorded.is_empty() {
+                all = self.witnesses(since, also).await?;
             }
+            all.retain(|it| it.url != one.url);
+            all.insert(0, one);
         }
+        let is_unanimous =
+            all.len() == self.nodes.count().max(2) && all.iter().all(Findings::is_clean);
+        all.sort_by_key(|it| Reverse(it.rank()));
+        let best = all.remove(0);
+        // A ledger that one node makes up must not hide the history up to there.
+        let borne_out = all
+            .iter()
+            .filter(|it| it.rank() == best.rank())
+            .map(|it| it.as_of.max(since));
         Ok(Findings {
-            as_of: if best.is_proved {
-                best.as_of
-            } else {
-                best.as_of.min(as_of)
-            },
-            is_unanimous: clean > 1 && clean == self.nodes.count(),
+            as_of: best.as_of.min(borne_out.max().unwrap_or(u64::MAX)),
+            is_unanimous,
             ..best
         })
+    }
+
+    /// Reads one node after another until enough show a clean history, or one proves a lost payment. A stalled node is no witness.
+    async fn witnesses(&self, since: u64, also: Also) -> Result<Vec<Findings>, WalletError> {
+        let read = |node: Client| async move {
+            let silent = |_| ClientError::Silent {
+                url: node.url().into(),
+            };
+            let latest = timeout(WITNESS_TIME, node.network())
+                .await
+                .map_err(silent)??;
+            let is_stalled = stalled_since(latest.close_time_ms).is_some();
+            let found = self.examine_at(&node, since, also).await?;
+            Ok(found.map(|it| Findings { is_stalled, ..it }))
+        };
+        let enough = if also.asks_all {
+            self.nodes.count()
+        } else {
+            self.notary.witnesses()
+        };
+        let all = self
+            .nodes
+            .ask_several(read, |all| lacking(all.iter().flatten(), enough));
+        all.await.into_iter().collect()
     }
 
     async fn examine_at(&self, node: &Client, since: u64, also: Also) -> Reading {
@@ -117,17 +163,18 @@ impl History<'_> {
                 .await?;
             oldest.extend(page.outputs.iter().map(Coin::from));
         }
-        let first = match self
-            .read(node, since)
-            .await?
-            .map(|it| Findings { oldest, url, ..it })
-        {
-            Ok(found) if found.has_expected || also.checks_batons => found,
-            found => return Ok(found),
-        };
+        let first =
+            match self
+                .read(node, since, also)
+                .await?
+                .map(|it| Findings { oldest, url, ..it })
+            {
+                Ok(found) if found.has_expected || also.checks_batons => found,
+                found => return Ok(found),
+            };
         // A lost payment may spend a baton at any moment, so the history is read once more after the batons.
         let gone_batons = gone_batons(node, self.journal, self.owner).await?;
-        Ok(self.read(node, since).await?.map(|later| Findings {
+        Ok(self.read(node, since, also).await?.map(|later| Findings {
             unrecorded: later.unrecorded,
             is_proved: later.is_proved,
             gone_batons,
@@ -136,15 +183,19 @@ impl History<'_> {
     }
 
     /// Reads the entries after the ledger `since`, as far as the node remembers them.
-    async fn read(&self, node: &Client, since: u64) -> Reading {
+    async fn read(&self, node: &Client, since: u64, also: Also) -> Reading {
         let is_new = |entry: &&HistoryEntry| entry.ledger > since;
         let (mut found, mut cursor, mut has_paid) = (Findings::default(), None::<String>, false);
         let mut unexplained = None;
-        if since == 0 {
+        if also.adds_up {
             unexplained = Some(Unexplained::from(node.balances(self.owner).await?));
         }
         loop {
-            let limit = cursor.as_ref().map_or(FIRST_PAGE, |_| MAX_PAGE);
+            let limit = if cursor.is_some() || also.is_thorough {
+                MAX_PAGE
+            } else {
+                FIRST_PAGE
+            };
             let page = match node.history(self.owner, cursor.as_deref(), limit).await {
                 Err(error) if is_forgotten(&error) => match (&cursor, &unexplained) {
                     // This gives the ledger that the next try reflects. A node that keeps no indexes at all refuses it too.
@@ -180,7 +231,7 @@ impl History<'_> {
             match page.entries.last().filter(is_new) {
                 Some(last) if page.more => cursor = Some(last.cursor.clone()),
                 _ => {
-                    found.is_partial = since == 0 && unexplained.is_some_and(|it| it.is_any());
+                    found.is_partial = also.adds_up && unexplained.is_some_and(|it| it.is_any());
                     return Ok(Ok(found));
                 }
             }

@@ -49,7 +49,7 @@ pub(super) struct Record {
 pub(super) struct Standing {
     /// Up to this ledger, the key's payments are in the journal, or the user has accepted that they are not.
     pub checked: u64,
-    /// The same, by the word of all the nodes and not of one. Release 0.2.0 kept none, so `checked` stands in.
+    /// The same, by the word of several nodes and not of one. Release 0.2.0 kept none, so `checked` stands in.
     pub witnessed: Option<u64>,
     /// Since `witnessed`, a node had forgotten some of the history before the wallet could read it.
     #[serde(default)]

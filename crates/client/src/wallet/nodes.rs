@@ -138,27 +138,37 @@ impl Nodes {
         Ok(newest)
     }
 
-    /// The replies of the nodes other than the one at `url`. It waits some seconds until `enough` have come, and then a
-    /// moment for the rest.
-    pub(super) async fn ask_the_others<T, F>(
+    /// Asks as many nodes at once as replies are `lacking`, given those so far, and each node once. After the first reply it
+    /// waits only some seconds for more.
+    pub(super) async fn ask_several<T, F>(
         &self,
-        url: &str,
-        enough: usize,
         request: impl Fn(Client) -> F,
+        lacking: impl Fn(&[T]) -> usize,
     ) -> Vec<T>
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let mut open = FuturesUnordered::new();
-        for node in self.clients.iter() {
-            open.extend((node.url() != url).then(|| request(node.clone())));
-        }
-        let (mut replies, mut deadline) = (Vec::new(), Instant::now() + PATIENCE / 2);
-        while let Ok(Some(reply)) = timeout_at(deadline, open.next()).await {
-            replies.extend(reply);
-            if replies.len() >= enough {
-                deadline = deadline.min(Instant::now() + SECOND_OPINION / 2);
+        let (favourite, began) = (
+            self.shared.favourite.load(Ordering::Relaxed),
+            Instant::now(),
+        );
+        let mut unasked = (favourite..self.count()).chain(0..favourite);
+        let (mut open, mut replies, mut deadline) = (FuturesUnordered::new(), Vec::new(), None);
+        while let wanted @ 1.. = lacking(&replies) {
+            while open.len() < wanted
+                && let Some(node) = unasked.next()
+            {
+                open.push(request(self.clients[node].clone()));
             }
+            let ended = match deadline {
+                Some(deadline) => timeout_at(deadline, open.next()).await.ok().flatten(),
+                None => open.next().await,
+            };
+            let Some(reply) = ended else { break };
+            if reply.is_ok() {
+                deadline.get_or_insert(Instant::now() + PATIENCE + began.elapsed());
+            }
+            replies.extend(reply);
         }
         replies
     }

@@ -24,8 +24,6 @@ pub struct Notary {
 
 struct Known {
     verifier: Verifier,
-    /// Whether a node has been asked for changes of the trust map, since anything last hinted at one.
-    is_current: bool,
     /// The last header whose seals held. The payments of one ledger share that check.
     sealed: Option<Hash>,
 }
@@ -47,7 +45,6 @@ impl Notary {
             network: verifier.newest().network,
             known: Mutex::new(Known {
                 verifier: verifier.for_any_quorum(),
-                is_current: false,
                 sealed: None,
             }),
             nodes,
@@ -127,26 +124,28 @@ impl Notary {
         id: Hash,
         ledger: u64,
     ) -> Result<Receipt, ClientError> {
-        if !self.known.lock().is_current {
-            let verifier = self.known.lock().verifier.clone();
-            let verifier = updated(node, &verifier).await?;
-            self.known.lock().update(verifier);
+        // By default a node gives the seals of the payment's own time, and mostly the map has not changed since.
+        let unasked = self.checked_receipt(node, id, ledger, None).await;
+        let verifier = self.known.lock().verifier.clone();
+        if (unasked.as_ref()).is_ok_and(|it| it.header.trust_map == verifier.newest().roster.hash())
+        {
+            return unasked;
         }
-        let receipt = self.receipt_under_known_map(node, id, ledger).await;
-        let mut known = self.known.lock();
-        let map = known.verifier.newest().roster.hash();
-        known.is_current &= receipt.as_ref().is_ok_and(|it| it.header.trust_map == map);
-        receipt
+        let verifier = updated(node, &verifier).await?;
+        let map_after = Some(verifier.newest().sequence);
+        self.known.lock().update(verifier);
+        self.checked_receipt(node, id, ledger, map_after).await
     }
 
-    async fn receipt_under_known_map(
+    async fn checked_receipt(
         &self,
         node: &Client,
         id: Hash,
         ledger: u64,
+        map_after: Option<u64>,
     ) -> Result<Receipt, ClientError> {
         let reader = self.known.lock().verifier.newest().clone();
-        let reply = node.receipt(&id, Some(ledger), None, Some(reader.sequence));
+        let reply = node.receipt(&id, Some(ledger), None, map_after);
         let receipt = reply.await?.receipt;
         let header = Some(receipt.header.hash());
         let was_sealed = self.known.lock().sealed == header;
@@ -168,7 +167,6 @@ impl Known {
         if verifier.supersedes(&self.verifier) || is_later && !self.verifier.supersedes(&verifier) {
             self.verifier = verifier;
         }
-        self.is_current = true;
     }
 }
 
