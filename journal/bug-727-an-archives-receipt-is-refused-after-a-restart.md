@@ -1,13 +1,13 @@
-# Bug 727: an archives receipt is refused after a restart
+# Bugs 727 and 1026: an archive made its receipts for an old trust map
 
-**Open.** No mend has been tried.
+**Who found it.** Two independent tests of a node operator's tools.
 
-**Who found it.** An independent test of a node operator's tools.
+**How it showed.** A wallet that had crossed a restart refused the receipt for an older payment, if a survivor had been down at the time. A firm that was admitted after a payment got no receipt at all.
 
-**How it shows.** A wallet refuses a receipt from `archive receipt`.
+**The cause.** `archive receipt` stopped at the first map under which the seals counted. Wallets count them under the newest.
 
-**Who is affected.** A payment from before a restart, in the archive of a node that was down at the time.
+**The fix.** It first tries the newest map that it can follow, with up to 10,000 later headers. Only then does it make do with an earlier one.
 
-**The cause,** by reading: the command stops at the first map under which the seals count.
+**The cost.** It reads the whole archive if the map has ever changed.
 
-**The test.** `tests/open-bugs/node-operator/bug_727_an_archives_receipt_is_refused_after_a_restart.py`, which is expected to fail.
+**The test.** `tests/operating/an-archive-stands-alone-after-a-restart.test.js`.

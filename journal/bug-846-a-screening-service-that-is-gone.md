@@ -6,7 +6,7 @@
 
 **The cause.** The review asked for ever, though the liquidator's rules had no service. And `wind-up` paid a balance only whole.
 
-**The fix.** Once the rules have no service, such reviews are held for a person, both by a gateway and by `wind-up`. That pays all that is under no review, and prints the rest as `held`. Its sum of what is still owed also no longer counts the debt of `_suspense` after a theft against the customers' claims, which has no test.
+**The fix.** Once the rules have no service, such reviews are held for a person, both by a gateway and by `wind-up`. That pays all that is under no review, and prints the rest as `held`. Its sum of what is still owed also no longer counts the debt of `_suspense` after a theft against the customers' claims, which `tests/gateway/lost_and_replaced_keys.test.js` tests.
 
 **What it costs.** A balance can take two lines of the report.
 

@@ -64,6 +64,14 @@ test("a receipt proves one payment to someone who has only the genesis, also aft
   assert.equal((await north.send("GET", "/v1/payments/pay_00/receipt")).body.code, "not_found");
 });
 
+test("the payee's receipt for a remittance within the firm names its amount", async () => {
+  await north.settle("/v1/remittances", usd("ned", "nia", "1.23", { firm: "north" }));
+  const { cursor } = (await north.call("GET", "/v1/customers/nia/history")).entries.find(({ amount }) => amount === "1.23");
+  const file = join(site.folder, "payees-receipt.json");
+  await writeFile(file, JSON.stringify(await north.call("GET", `/office/customers/nia/entries/${cursor}/receipt.json`)));
+  assert.match(await trellis("wallet", "verify", file, "--genesis", join(network.dir, "genesis.json"), "--firm", "north"), /1.23 USD to "nia"/);
+});
+
 test("with the seed alone, the customers of a firm whose sponsor was expelled are paid out, once", async () => {
   await eventually("bea is credited", async () => (await shop.balances("bea")).USD === "4.00");
   assert.equal((await shop.settle("/v1/holds", { from: "ann", to: "bea", amount: "1", asset: "USD" })).status, "open");

@@ -9,7 +9,7 @@ import { Firms, allNeed, eventually } from "./firms.js";
 import { backUp } from "./going_back.js";
 
 test("after a restart that gave up ledgers", async (t) => {
-  const it = await Firms.found(t, 33, allNeed(3, ["a", "b", "c", "d"]));
+  const it = await Firms.found(t, 31, allNeed(3, ["a", "b", "c", "d"]));
   const [key, journal] = [Key.generate(), memoryJournal()];
   const mapStore = { maps: [], load: async () => mapStore.maps, save: async (maps) => void (mapStore.maps = maps) };
   const own = (words) => `wallet --home own ${words}`;
@@ -47,4 +47,21 @@ test("after a restart that gave up ledgers", async (t) => {
     assert.deepEqual(await held(shop), byCommand.code === 0 ? ["4000"] : []);
     assert.deepEqual(await held(stall), bySdk.status === "confirmed" ? ["4000"] : []);
   });
+});
+
+test("a wallet that has seen its plan become void takes no receipt from a later restart by the same survivors", async (t) => {
+  const it = await Firms.found(t, 32, allNeed(3, ["a", "b", "c", "d"]));
+  const connect = () => it.ok(`wallet --home own connect ${it.url("a-1")} --network ${it.network} --firm a`);
+  await connect();
+  await it.stop("c-1", "d-1");
+  await it.ok(`recover install ${await it.planRestart("first.json", ["a", "b"], ["c", "d"])} own`);
+  it.start("c-1", "d-1");
+  await it.untilVoting("a-1", "b-1", "c-1", "d-1");
+  await it.propose("a", "--charter ledger_ms=2000", { signers: ["a", "b", "c"] });
+  await connect();
+  await it.kill("c-1", "d-1");
+  await it.restart("second.json", ["a", "b"], ["c", "d"]);
+  await it.pay();
+  await it.ok(`wallet receipt ${it.confirmed.at(-1).id}`);
+  assert.match((await it.run("wallet --home own verify receipt.json")).all, /NOT valid/);
 });

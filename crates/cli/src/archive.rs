@@ -158,27 +158,50 @@ fn find_receipt(history: &dyn History, args: &ReceiptArgs) -> Result<Option<Rece
     Ok(None)
 }
 
-/// A node that fetched a ledger holds few seals on it or none, and a liar may have withheld its own. So this goes on to the
-/// first ledger whose seals do, and puts the headers up to that in the proof. `verifier` is at the genesis.
+/// A reader who keeps its trust map counts only the keys of the newest, so the proof is for the archive's newest map if it
+/// can be. `verifier` is at the genesis.
 fn prove(
     history: Arc<dyn History>,
     verifier: &Verifier,
     receipt: Receipt,
 ) -> Result<Result<Proof, ProofError>> {
+    /// Beyond this many headers, a receipt is made for the map of its own time.
+    const MOST_LATER: usize = 10_000;
+    let mut newest = verifier.clone();
+    // Finding the changes of the map takes a read of every ledger, so it is done only if there are any.
+    let tip = history.header(history.tip())?;
+    if tip.is_some_and(|it| it.trust_map != newest.newest().roster.hash()) {
+        let changes = MapHistory::new(history.clone()).changes(0, history.tip(), usize::MAX);
+        // It goes as far as it can, which is not past a restart that it was not given, or a damaged ledger.
+        _ = (changes.iter().flatten()).try_for_each(|change| newest.follow(change));
+    }
+    match prove_from(history.clone(), &newest, receipt.clone(), MOST_LATER)? {
+        Ok(proof) => Ok(Ok(proof)),
+        Err(_) => prove_from(history, verifier, receipt, usize::MAX),
+    }
+}
+
+/// A node that fetched a ledger holds few seals on it or none, and a liar may have withheld its own. So this goes on to the
+/// first ledger whose seals do, under `verifier`'s map or a later one, and puts the headers up to that in the proof.
+fn prove_from(
+    history: Arc<dyn History>,
+    verifier: &Verifier,
+    receipt: Receipt,
+    most_later: usize,
+) -> Result<Result<Proof, ProofError>> {
+    if let Ok(proof) = verifier.prove(receipt.clone()) {
+        return Ok(Ok(proof));
+    }
     let mut proof = Proof {
         receipt,
         maps: Vec::new(),
         later: Vec::new(),
     };
-    // Finding the changes of the map takes a read of every ledger before, so it is done only if the first map will not do.
-    if verifier.clone().verify(&proof).is_ok() {
-        return Ok(Ok(proof));
-    }
     let (mut verifier, mut changes) = (verifier.clone(), MapHistory::new(history.clone()));
     let mut sealed = proof.receipt.header.clone();
     let mut until = Some(sealed.sequence - 1);
     loop {
-        if let Some(until) = until {
+        if let Some(until) = until.filter(|it| *it > verifier.newest().sequence) {
             for change in changes.changes(verifier.newest().sequence, until, usize::MAX)? {
                 if let Err(error) = verifier.follow(&change) {
                     return Ok(Err(error.into()));
@@ -196,7 +219,7 @@ fn prove(
             &roster.sealers(network, &sealed, &proof.receipt.seals),
         );
         let next = history.header(sealed.sequence + 1)?;
-        let Some(next) = next.filter(|_| !is_sealed) else {
+        let Some(next) = next.filter(|_| !is_sealed && proof.later.len() < most_later) else {
             proof.maps = verifier.maps().to_vec();
             return Ok(verifier.verify(&proof).map(|()| proof));
         };

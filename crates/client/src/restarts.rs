@@ -58,16 +58,29 @@ fn files_in(parent: &Path) -> Result<Vec<PathBuf>, RestartFileError> {
 
 /// The restarts of `network` that are installed in `parent`. They were checked when they were installed.
 pub fn installed(parent: &Path, network: &Hash) -> Result<Restarts, RestartFileError> {
+    let files = installed_files(parent, network)?;
+    Ok(Restarts::new(
+        files.into_iter().map(|(_, signed)| signed).collect(),
+    ))
+}
+
+/// The same, each with its file.
+pub fn installed_files(
+    parent: &Path,
+    network: &Hash,
+) -> Result<Vec<(PathBuf, SignedEdit)>, RestartFileError> {
     let mut edits = Vec::new();
     for path in files_in(parent)? {
         let file =
             fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice::<RestartFile>(&bytes)?));
-        let signed = file
-            .map_err(|problem| RestartFileError { path, problem })?
-            .signed;
-        edits.extend((signed.edit.network == *network).then_some(signed));
+        match file {
+            Ok(RestartFile { signed, .. }) => {
+                edits.extend((signed.edit.network == *network).then_some((path, signed)))
+            }
+            Err(problem) => return Err(RestartFileError { path, problem }),
+        }
     }
-    Ok(Restarts::new(edits))
+    Ok(edits)
 }
 
 #[cfg(test)]

@@ -169,10 +169,7 @@ impl Governance {
     /// What a restart should give as [`Edit::follows`]. A firm's own edits are no decisions, and can bring an earlier map
     /// back. But each one that is scheduled moves its firm's token bucket on, so this never recurs.
     pub fn occasion(&self) -> Hash {
-        let paid =
-            (self.motions.iter()).filter(|(_, it)| it.bucket_full_ms > 0 && !it.is_restart());
-        let buckets = BTreeMap::from_iter(paid.map(|(firm, it)| (firm, it.bucket_full_ms)));
-        OCCASION.hash_of(&(self.last_decision(), buckets))
+        occasion_of(self.last_decision(), &self.motions)
     }
 
     /// A restart may also name the last decision alone, as those of version 0.1.0 do.
@@ -562,5 +559,19 @@ impl BorshDeserialize for Governance {
             scheduled,
             ..Governance::new(map, rulebook)
         })
+    }
+}
+
+fn occasion_of(last_decision: Option<Hash>, motions: &BTreeMap<String, Motion>) -> Hash {
+    let paid = (motions.iter()).filter(|(_, it)| it.bucket_full_ms > 0 && !it.is_restart());
+    let buckets = BTreeMap::from_iter(paid.map(|(firm, it)| (firm, it.bucket_full_ms)));
+    OCCASION.hash_of(&(last_decision, buckets))
+}
+
+impl Motions {
+    /// Whether `restart` was planned for a time at which the motions stood so.
+    pub fn are_occasion_for(&self, restart: &Edit) -> bool {
+        let last = self.decisions.last();
+        [last, Some(occasion_of(last, &self.latest))].contains(&restart.follows)
     }
 }

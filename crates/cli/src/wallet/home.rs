@@ -26,6 +26,7 @@ use trellis_client::wallet::{
 use trellis_ledger::trust::Restarts;
 use trellis_ledger::{AssetId, Genesis, Hash, PublicKey, Rulebook};
 
+use super::void_plans;
 use crate::files;
 use crate::founding::GenesisFile;
 use crate::keyring::Keyring;
@@ -57,6 +58,7 @@ pub struct Connection {
     /// Its assets keep their codes and decimals for ever. All else in it may be out of date.
     pub rulebook: Rulebook,
     pub restarts: Restarts,
+    home: PathBuf,
     rulebook_file: PathBuf,
     /// How many of the rulebook's assets are of the genesis, or were proved during this command. The saved file may have
     /// others from ledgers that a restart has given up, whose numbers now stand for other assets.
@@ -188,6 +190,7 @@ impl Home {
             // The file only names assets while offline, so one that is missing or damaged is no error.
             rulebook: files::read_json(&rulebook_file, "a rulebook")
                 .unwrap_or_else(|_| genesis.rulebook()),
+            home: self.path.clone(),
             rulebook_file,
             proved_assets: genesis.assets.len(),
             restarts: self.restarts(&settings.network)?,
@@ -311,17 +314,24 @@ impl Connection {
         saved.with_context(|| format!("cannot write {}", self.maps.0.display()))
     }
 
-    pub async fn update_map(&self) -> Result<()> {
+    pub async fn update_map(&mut self) -> Result<()> {
         let mut verifier = self.verifier(&self.firm)?;
         self.nodes.update(&mut verifier).await?;
-        self.keep_map(&verifier)
+        self.take_update(&verifier).await
+    }
+
+    async fn take_update(&mut self, verifier: &Verifier) -> Result<()> {
+        self.keep_map(verifier)?;
+        void_plans::retire(&self.home, &self.nodes, verifier).await?;
+        self.restarts = restarts::installed(&self.home, &self.genesis.hash())?;
+        Ok(())
     }
 
     /// Updates the trust map too.
     pub async fn update_rulebook(&mut self) -> Result<()> {
         let mut verifier = self.verifier(&self.firm)?;
         let rulebook = self.nodes.rulebook(&mut verifier).await?.rulebook;
-        self.keep_map(&verifier)?;
+        self.take_update(&verifier).await?;
         files::write_json(&self.rulebook_file, &rulebook)?;
         self.proved_assets = rulebook.assets.len();
         self.rulebook = rulebook;

@@ -7,6 +7,7 @@ mod pay;
 mod read;
 mod receipt;
 mod reply;
+mod void_plans;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
