@@ -18,7 +18,7 @@ before(async () => {
   network = await startNetwork(site, { charter: { safety_margin: 0, liveness_margin: 0 } });
   const open = (name, options) => new Firm(site, network, name, sqliteFile(site, name), options);
   [shop, west, north] = [open("shop.west", { compliance: "# Blocks alone." }), open("west"), open("north")];
-  await Promise.all([shop.setUp([west, north]), west.setUp([shop]), north.setUp([shop])]);
+  await Promise.all([shop.setUp([west, north]), west.setUp([shop]), north.setUp([shop, north])]);
   await Promise.all([shop.addCustomer("ann", {}, { USD: "100", KES: "7" }), shop.addCustomer("bea"), shop.addCustomer("cal"), west.addCustomer("wes"), north.addCustomer("ned")]);
 });
 after(() => site?.close());
@@ -65,7 +65,8 @@ test("a receipt proves one payment to someone who has only the genesis, also aft
 });
 
 test("the payee's receipt for a remittance within the firm names its amount", async () => {
-  await north.settle("/v1/remittances", usd("ned", "nia", "1.23", { firm: "north" }));
+  const paid = await north.settle("/v1/remittances", usd("ned", "nia", "1.23", { firm: "north" }));
+  assert.equal(paid.status, "confirmed", paid.message);
   const { cursor } = (await north.call("GET", "/v1/customers/nia/history")).entries.find(({ amount }) => amount === "1.23");
   const file = join(site.folder, "payees-receipt.json");
   await writeFile(file, JSON.stringify(await north.call("GET", `/office/customers/nia/entries/${cursor}/receipt.json`)));
