@@ -67,7 +67,7 @@ The cost is that an honest firm which has filled the disks is slowed too, to 240
 
 ## What is still open
 
-The trickle is 4 GB a day for each of the three accounts, so the firms must still expel the liar, though they now have days or weeks for it. A node that starts again counts from nothing,
+The trickle is 4 GB a day for each of the three accounts, so the firms must still expel the liar, though they now have days or weeks for it. `nor_does_the_trickle_that_it_is_left_with` is expected to fail. A node that starts again counts from nothing,
 and lets the liar take most of what is left. What a liar hands to other firms' lanes counts against it only at the validator that takes it.
 
 **Why no steady rate can mend it.** Junk can be valid payments among the liar's own addresses, which no node can tell from an honest firm's. Payments cost nothing, and a node must keep each that it has confirmed. So whatever rate honest firms are allowed

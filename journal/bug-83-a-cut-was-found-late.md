@@ -67,3 +67,7 @@ These miss the promised 3 s. Each has a test that is expected to fail.
 - Turns over 1.5 s apart: `a_cut_is_found_within_three_seconds_with_turns_over_one_and_a_half_apart`.
 - A node that nobody hears, and that cannot read all its votes: `a_late_node_that_nobody_hears_finds_that_within_three_seconds_though_votes_fill_its_sockets`.
   With 100 votes of each peer in a turn and not 128, it keeps to the 3 s (`it_does_so_while_it_can_read_all_their_votes`). No mend was tried: until it has read those votes, it sees just what an overloaded node sees whose peers do answer.
+
+**An attempt that failed.** We let the gaps count from the first late turn, and ended such a poll after 1 s in place of 1.5. The first two of those tests then found their cut. But
+`a_whole_machine_that_pauses_again_at_once_sends_no_client_away` failed, and the other two cases stayed as they were. The shorter poll was not tried alone. It would have starved nodes
+send their clients away once their peers' answers take 1 s, and so needs a run on a crowded network first.

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 
+import { knownBug } from "../known_bugs.js";
 import { Firms, allNeed, eventually } from "./firms.js";
 
 const withoutIndexesAtE = (text, name) => (name === "e-1" ? text.replace(/^indexes = true$/m, "") : text);
@@ -86,6 +87,15 @@ test("in a network of five firms that need four", async (t) => {
       it.start("e-1");
       await eventually("it refuses a caller with no token", async () => (await it.get("e-1", "/v1/outputs/0")).code === "unauthorized");
     }
+  });
+
+  await knownBug(422, t.test.bind(t))("it stays closed on a new machine whose configuration shows no proxy", async () => {
+    await it.stop("e-1");
+    ["data", "data-mark", "node.tokens"].forEach((part) => it.remove("e-1", part));
+    it.start("e-1");
+    let reply;
+    await eventually("it answers", async () => Object.keys((reply = await it.info("e-1"))).length);
+    assert.equal(reply.code, "unauthorized");
   });
 
   await t.test("behind a proxy it stays closed on a new machine too, which has only its configuration", async () => {

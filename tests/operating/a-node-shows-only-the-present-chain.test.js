@@ -5,6 +5,7 @@ import { cpSync, rmSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { knownBug } from "../known_bugs.js";
 import { Firms, allNeed, eventually, withArchive } from "./firms.js";
 
 /** Longer than a node takes for a mere delay. */
@@ -70,10 +71,15 @@ test("in a network of four firms that need three", async (t) => {
   copy(it.nodes["a-1"].dir, "unaware");
   quorum.forEach((name) => copy(`image-${name}`, it.nodes[name].dir));
   await runUntil(quorum, applied + 30);
+  const receipt = ({ id }) => it.run(`archive receipt archive-d-1 ${id} --network ${it.network} --firm d`);
+
+  await knownBug(1202, t.test.bind(t))("the archive of a node that never met the other chain gives no receipt", async () => {
+    assert.notEqual((await receipt(givenUp)).code, 0);
+  });
+
   it.start("d-1");
   await untilFork("d-1", quorum);
   await it.kill(...all);
-  const receipt = ({ id }) => it.run(`archive receipt archive-d-1 ${id} --network ${it.network} --firm d`);
 
   await t.test("the archive of a node that has found a fork gives no receipt, and passes no audit", async () => {
     for (const { code, all } of [await receipt(givenUp), await it.run("audit archive-d-1")]) {

@@ -346,6 +346,16 @@ mod tests {
     }
 
     #[tokio::test]
+    #[should_panic(expected = "the flood has pushed it out")] // Expected to fail: bug 1208.
+    async fn a_flood_from_many_addresses_pushes_no_new_client_out() {
+        let mut connections = hundred_places(Some(10));
+        let mut connect = |it| connect(&mut connections, Ipv4Addr::new(192, 0, 2, it).into());
+        let newcomer = Arc::downgrade(&connect(0).unwrap());
+        (1..=200).for_each(|it| drop(connect(it)));
+        assert!(newcomer.upgrade().is_some(), "the flood has pushed it out");
+    }
+
+    #[tokio::test]
     async fn a_client_that_fills_the_port_cannot_push_out_newcomers_before_they_say_who_they_are() {
         let mut connections = hundred_places(None);
         let mut connect = || connect(&mut connections, Ipv4Addr::LOCALHOST.into()).unwrap();

@@ -324,8 +324,8 @@ fn quicker_ledgers_let_a_firm_store_no_more_junk_than_its_ceiling_in_a_second() 
 }
 
 /// The honest nodes have neither an archive nor a budget, and their disks have room for twenty seconds at the ceiling.
-/// For forty seconds, the liar sends five batches a second, each with that many payments of junk.
-fn assert_the_disks_last(junk_payments: usize) {
+/// For that many seconds, the liar sends five batches a second, each with that many payments of junk.
+fn assert_the_disks_last(seconds: usize, junk_payments: usize) {
     let plan = Plan {
         payment_gap_ms: None,
         large_files: true,
@@ -336,7 +336,7 @@ fn assert_the_disks_last(junk_payments: usize) {
         for machine in HONEST {
             world.begin(Fault::FullDisk { machine, room });
         }
-        for number in 0..200 {
+        for number in (0..).take(5 * seconds) {
             let batch = junk(world, LIARS[0], number, junk_payments);
             world.forge(LIARS[0], &HONEST, Message::Batch(batch));
             world.run_for(200)?;
@@ -349,13 +349,19 @@ fn assert_the_disks_last(junk_payments: usize) {
 
 #[test]
 fn a_liar_that_keeps_under_its_ceiling_fills_no_disk() {
-    assert_the_disks_last(16);
+    assert_the_disks_last(40, 16);
+}
+
+#[test]
+#[should_panic(expected = "has filled a disk")] // Expected to fail: bug 58.
+fn nor_does_the_trickle_that_it_is_left_with() {
+    assert_the_disks_last(900, 16);
 }
 
 /// The control.
 #[test]
 fn those_disks_last_beside_a_firm_that_sends_little() {
-    assert_the_disks_last(1);
+    assert_the_disks_last(40, 1);
 }
 
 fn send_bad_signatures(world: &mut World, number: u64, count: usize) {
