@@ -159,7 +159,7 @@ describe("half a database", { concurrency: 4 }, () => {
   test("no backup is mixed into books that a gateway has founded in an emptied database", async (t) => {
     const { firm, database, goOn } = await open(t, startPostgres);
     const [backup, holdToIt] = [await dump(database), await goOn()];
-    await whileStopped(firm, database.empty);
+    await whileStopped(firm, () => Promise.all([database.empty(), loseSpare(firm)]));
     await firm.ready();
     assert.match((await psql(database, backup)).join("\n"), /no backup can be loaded on top/);
     await firm.addCustomer("ann", { name: "Ann Lee", phone: null });
