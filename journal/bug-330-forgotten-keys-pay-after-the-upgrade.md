@@ -10,6 +10,18 @@
 
 A prefix for every firm without a beacon would need no such word. But it cannot be undone, and every such firm would have to change its back end, though few were restored.
 
-**What it costs.** A firm with no beacon whose machine has started since its old gateway stopped needs one more command. If its operator says `--newest-books` of an image, nothing on the machine or the ledger can contradict that, and a forgotten key can still pay.
+**If the operator is wrong.** An operator may say `--newest-books` of an image, and a machine that was restored with its memory has its old witness. There are then three kinds of forgotten key:
 
-**The test** is "books from an image of their machine are in doubt" in `tests/releases/checked.test.js`. The set-up of `upgrade.test.js` now gives its saved books a witness.
+| The key had | What shows it |
+| --- | --- |
+| Paid, from a customer whom the image has | The upgrade finds a payment that its books did not make, as it always did |
+| Paid, from a customer whom the image lacks | Nothing at the upgrade, since an old payment bears no mark of its firm. But `import --sweep`, which gives that customer its money back, now looks at the history of its addresses first. If one that the base lacks has signed a payment before the base, the books get a key prefix then. The signature is checked, so no node can force a prefix on a firm |
+| Been refused | Nothing. A refusal without a beacon left no trace outside the lost books, so such an image and the newest books are the same in every byte, and so is the ledger. Only a prefix for every firm without a beacon would help |
+
+A prefix that comes late would have given a treasury order's payment a second key. So that key stays without the prefix once it has an answer, and no key is decided while a prefix is in flight.
+
+**What is left.** The third row, and a customer of the second row who is created again with no `import --sweep`, gets new money, and sends its old key.
+
+**What it costs.** A firm with no beacon whose machine has started since its old gateway stopped needs one more command. `import --sweep` asks a node once more for each address, and reads the base again if any has ever paid.
+
+**The tests** are "books from an image of their machine are in doubt" in `tests/releases/checked.test.js`, and "a customer who has paid before the books began" in `tests/gateway/a_used_seed.test.js`. That file also has one for the second thing that is left, which is expected to fail.

@@ -8,6 +8,8 @@
 
 **The fix.** `rebuild` notes each customer that has lost an address. Once the books have that customer, a gateway records its addresses and sweeps them, as `import --sweep` does.
 
-**What it costs.** It needs a node with indexes. Books that are restored or emptied in place of a rebuild know of no lost address, and still need `import --sweep`.
+Books that are restored or emptied in place of a rebuild know of no lost address. So a gateway that has a restart's file goes through all addresses once, and through each new one, in the same way. It passes over a customer while the books know of deposits of its own.
 
-**The test** is "a deposit to an address that was given up is credited once its customer is back" in `tests/operating/a-rebuild-loses-nothing-unsaid.test.js`.
+**What it costs.** It needs a node with indexes. After a restart, each address takes one request to a node, and each customer gets its addresses under all seeds recorded.
+
+**The test** is "a deposit to an address that was given up is credited once its customer is back" in `tests/operating/a-rebuild-loses-nothing-unsaid.test.js`. `a-deposit-outlasts-its-lost-address.test.js`, beside it, has the case with no rebuild.

@@ -8,6 +8,8 @@
 
 **Fix.** It follows from the reference's letters and digits, in capitals. Before it takes in a new order, the issuer also compares that partner's earlier fundings, whose ids may follow from another spelling.
 
-**Cost.** `N-1-23` and `N-12-3` are now one reference. Each new funding reads that partner's earlier ones. Two spellings that were both open before the upgrade can still both be completed.
+**Cost.** `N-1-23` and `N-12-3` are now one reference. Each new funding reads that partner's earlier ones.
 
-**Test.** `tests/gateway/treasury_owns_its_parts.test.js`: "one bank reference pays once, however it is spelt".
+**Fundings that 0.2.0 took in** may be open in two spellings at once. Completing one now gets `already_paid` if another has paid. The others' versions are premises of that step, so two clerks at once cannot both succeed.
+
+**Test.** `tests/gateway/treasury_owns_its_parts.test.js`: "one bank reference pays once, however it is spelt". `tests/releases/treasury.test.js` completes three at once, on books that 0.2.0 wrote.

@@ -8,7 +8,7 @@
 
 **The fix.** Each node is asked for its newest ledger once a second. If the books are 30 s overdue and a node has a recent ledger, nobody is answered until the books have one as new. See `follower/contact.rs`.
 
-**What is left.** Until the books are overdue, or while the network is still down, the gateway cannot know that its ledgers will be given up.
+**What is left.** While the network is still down, the gateway cannot know that its ledgers will be given up. The first 30 s after the restart were closed with [bug 537](bug-537-a-lagging-copy-shows-an-old-balance.md).
 
 **The cost.** In a stall of over 30 s, a lying node can turn reads into `try_later`.
 

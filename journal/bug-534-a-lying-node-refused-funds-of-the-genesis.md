@@ -8,8 +8,10 @@
 
 **The fix.** The gateway signs the sweep from the genesis's own amount, and goes by whether its books have the credit. Nothing proves that someone else has spent the output, so that is believed only if all listed nodes say so, and there are at least two.
 
-**What is left.** Books that were upgraded from outputs have no record of sweeps before their base, so they still believe the nodes that answer. Closing that needs a proof of one output's spent bit, which no node gives.
+Books that were upgraded from outputs have no record of sweeps before their base, and believed any node that answered. They now do so only for a customer who is as the base had it, since the old books have credited its outputs. For any other, all listed nodes must answer.
+
+**What is left.** A firm all of whose listed nodes lie. Closing that needs a proof of one output's spent bit, which no node gives.
 
 **The cost.** 8 more bytes of memory for each output in the genesis. With one listed node, a customer whose output a thief has spent gets `try_later` in place of `insufficient_funds`.
 
-**The test.** `payments_wait_for_an_output_of_the_genesis_just_until_its_sweep_is_posted_whatever_a_node_says`.
+**The test.** `payments_wait_for_an_output_of_the_genesis_just_until_its_sweep_is_posted_whatever_a_node_says`, and `upgraded_books_do_not_take_one_nodes_word_about_a_customer_who_came_later`.

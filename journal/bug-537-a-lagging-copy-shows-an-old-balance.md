@@ -6,11 +6,21 @@
 
 **The cause.** Twins learn of each other's answers through their database. Copies on two databases have only the ledger, and a read does not wait for that.
 
-**It is open.** No payment or refusal rests on such a read any more, since those wait for [the present](the-present-and-grounds.md). These ways to mend reads were weighed, and none was built:
+**The fix.** Each read first asks a node for its newest ledger, and waits until the books have that. See `follower/vouching.rs`. Ledgers are compared by their close times, so the same check stops reads from ledgers that a restart has given up, at once and not after 30 s.
 
-| Way | Against it |
+| Way | Verdict |
 | --- | --- |
-| Each read waits for a witness | A read would take a ledger, and none would be answered in a stall. A copy's witnesses would also beat the other copy's payments in the conflict check |
-| Refuse reads after 2 s without a node | To a lone gateway whose nodes hang, that looks the same, and its books are right. It would lose its reads, and a copy would still be wrong for 2 s |
+| Each read waits for a [witness](the-present-and-grounds.md) | It trusts no node. But a read would take a ledger, none would be answered in a stall, and a copy's witnesses would beat the other copy's payments in the conflict check |
+| Refuse reads after 2 s without a node | A copy would still be wrong for 2 s, and one with a sound link was seen to be wrong just after a payment |
 | Do either only once another copy has been seen | The copy in this case has seen no other since it started |
-| A back end names the last ledger that it knows of, as it can at a node | It is exact and costs nothing. But it adds to the API, and helps only back ends that use it. This is the one to try next |
+| A back end names the last ledger that it knows of | It is exact, but helps only back ends that change |
+| **Ask a node for each read** | Chosen, and the only one that was built |
+
+Two things were wrong with the first form. A stall can begin before the newest ledger is sealed, so the books would never get it, and nothing could be read until the stall ended. A node now also counts if all that the books lack is unsealed.
+And a new round of questions began every 5 ms however many were open, so books that lagged for 3 s would have had 600 rounds asking each node. Each open round now puts the next off by 20 ms.
+
+**What is left.** A read lags by as much as the node that answers. Nodes that hide ledgers, or are cut off together with their gateway, look like a stall. Only a witness tells those apart, at the price of all reads in every stall.
+
+**What it costs.** A round trip to a node for each read, shared among those of 5 ms, and the wait for the seals of a ledger that has just closed. A gateway none of whose nodes answers gives no read through its API, where it gave the last that it had. Its pages still open, after 3 s, with a notice.
+
+**The tests** are in `tests/gateway/reads_in_the_present.test.js`, of which the last is expected to fail, and in `tests/operating/a-gateway-gives-no-answer-from-lost-ledgers.test.js`.

@@ -1,13 +1,16 @@
-# Bug 850: two credits share a reviews id after a restart
-
-**Open.** No mend has been tried.
+# Bug 850: two credits shared a review's id after a restart
 
 **Who found it.** An independent test of the operators' tools.
 
-**How it shows.** A new credit's review has the id of a lost one.
+**How it showed.** A restart of the network gave up deposits of 1 USD. Deposits of 9,000 on the new chain got their reviews' ids, so a decision that was meant for one counted for the other.
 
-**Who is affected.** A firm whose ledgers an unproved restart gave up.
+**The cause.** A review's id follows from its ledger's number and its place there.
 
-**The cause,** by reading: a review's id follows from its ledger's number and its place there.
+**The fix.** Verdicts in the log name reviews by that id, so posting must keep it. `rebuild` notes the lost ids. The API then answers those with `not_found`, and shows a new review at the same place with a suffix. See `books/review_ids.rs`.
+A suffix for every review would have needed no note, but would have changed the ids that back ends hold.
 
-**The test.** `tests/open-bugs/restarts/bug_850_two_credits_share_a_reviews_id_after_a_restart.py`, which is expected to fail.
+**What is left.** Books that are emptied, or restored from before the rebuild, lack the note. They show the plain id again, and take both.
+
+**The cost.** A row and some memory for each lost review.
+
+**The test.** `tests/operating/a-lost-reviews-id-names-no-other-credit.test.js`.

@@ -8,4 +8,4 @@ lane operating
 build
 cd tests
 # A saved network needs its own ports, so these cannot run side by side.
-for name in saved upgrade restored checked busy; do node_test "releases/$name.test.js"; done
+for name in saved upgrade restored checked busy late_loss treasury; do node_test "releases/$name.test.js"; done

@@ -164,6 +164,21 @@ test("a held refund shows on its payment's page, and is paid once though it is o
   await eventually("it is paid", async () => (await left()) === "70.00");
 });
 
+test("reloading the page of a refund that waited does not order it again once it has been refused", async (t) => {
+  const { shop, path, left } = await sale();
+  const screening = t.mock.method(north.receiver, "screen", ({ data }) => ({ verdict: data.kind === "refund" ? "hold" : "allow" }));
+  const page = await open(t, path);
+  assert.match(await submit(page, "Refund", PART), /Nothing is paid yet/);
+  const { id } = await north.receiver.expect("review.held", ({ proposal }) => proposal.customer === shop);
+  await north.call("PUT", `/v1/reviews/${id}/decision`, { allow: false });
+  screening.mock.restore();
+  await page.reload();
+  assert.match(await said(page), /Nothing was ordered. A review has refused/);
+  assert.equal(await left(), "100.00");
+  await submit(page, "Order it anew");
+  await eventually("it is paid", async () => (await left()) === "70.00");
+});
+
 test("orders of a stall show on their pages at both twins, and are paid once though they are ordered again", async (t) => {
   const [{ path, left }, order] = [await sale(), redemption()];
   const pagesAt = (gateway) => Promise.all([path, "treasury"].map((it) => open(t, it, { gateway })));

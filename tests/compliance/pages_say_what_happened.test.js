@@ -7,6 +7,7 @@ import { after, before, test } from "node:test";
 
 import { Firm, http } from "../gateway/firms.js";
 import { steer, until, untilItIs } from "../gateway/payouts.js";
+import { knownBug } from "../known_bugs.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "../gateway/processes.js";
 
 let site, network, north, east, count = 0;
@@ -135,6 +136,48 @@ test("over HTTP/1.0, where a stream that fails looks whole, a report states its 
   socket.write(`GET /v1/payouts/${id}/report.csv HTTP/1.0\r\nAuthorization: Bearer ${north.token}\r\n\r\n`);
   const [head, body] = (await text(socket)).split("\r\n\r\n");
   assert.deepEqual([Number(head.match(/content-length: (\d+)/)?.[1]), body.split("\r\n").length], [Buffer.byteLength(body), 2_502]);
+});
+
+test("a page from before a credit was refused does not allow it, and its request is shown as locked", async () => {
+  const { id } = await customer(north);
+  const { qr } = await north.settle("/v1/payment-requests", { to: id, amount: "80", asset: "USD", reference: id });
+  await north.settle("/v1/payment-requests/pay", { from: "rich", qr, amount: "80", asset: "USD" });
+  const review = await heldFor(north, id);
+  const decide = async (allow, more) => (await submit(north, `reviews/${review.id}`, { allow, note: "Seen", ...more }), (await north.call("GET", `/v1/reviews/${review.id}`)).state);
+  const isLocked = async () => (await rows(north, "merchants/requests", { reference: id }))[0].includes("locked by a review");
+  assert.deepEqual([await decide(false), await decide(true), await isLocked()], ["refused", "refused", true]);
+  const [, onItsCard] = (await source(north, "reviews", { state: "refused" })).match(/<article.*?type="hidden" name="(.*?)"/s);
+  assert.deepEqual([await decide(true, { [onItsCard]: true }), await isLocked()], ["allowed", false]);
+  assert.match((await rows(north, "audit", { search: id, only: "decisions" }))[0], /Asked to allow/);
+});
+
+knownBug(1045, test)("the payer's statement has the reference of another firm's request", async () => {
+  const [payee, payer] = [await customer(east), await customer(north, "5")];
+  const { qr } = await east.settle("/v1/payment-requests", { to: payee.id, amount: "5", asset: "USD", reference: "invoice 1041" });
+  await north.settle("/v1/payment-requests/pay", { from: payer.id, qr, amount: "5", asset: "USD" });
+  assert.match(await statement(north, payer.id), /<Ustrd>invoice 1041</);
+});
+
+test("a refund that was allowed while its payee's firm is down shows on its payment's page", async (t) => {
+  const { id } = await customer(north);
+  await east.settle("/v1/remittances", usd("rich", id, "100", { firm: "north" }));
+  const { reference } = await north.receiver.expect("remittance.received", ({ customer }) => customer === id);
+  await north.send("POST", `/v1/remittances/${reference}/refund`, { amount: "80" }, { key: id });
+  const review = await heldFor(north, id);
+  await east.gateways[0].kill();
+  t.after(() => (east.gateways[0].start(), east.ready()));
+  await north.call("PUT", `/v1/reviews/${review.id}/decision`, { allow: true }, { token: north.tokensWithout.pay });
+  const path = await lastEntry(north, id);
+  await eventually("the page says so", async () => (await page(north, path)).includes("A refund of 80.00 USD has been allowed"));
+});
+
+test("a form whose block holds does not say that it failed, though a colleague's limits came first", async () => {
+  const { id } = await customer(north);
+  const shown = (await source(north, "customers", { customer: id })).match(/name="shown" value="(.*?)"/)[1].replaceAll("&quot;", '"');
+  // As when the block of an earlier copy of the form has waited behind those limits.
+  await north.call("PUT", `/v1/customers/${id}/controls`, { blocked: true, daily_limits: { USD: "50" } });
+  const { body } = await submit(north, `customers/${id}/controls`, { blocked: true, daily_limits: "", shown });
+  assert.match(words(body), /The block holds.*your limits were not saved/);
 });
 
 test("a block that waits for a ledger is shown", async (t) => {

@@ -7,6 +7,7 @@ import { json } from "node:stream/consumers";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
 import { KES, Rival, USD, bytes, hex, randomHex } from "./rival.js";
@@ -97,3 +98,10 @@ for (const [how, answer, blamed] of [["declines the trade", NO, ["west"]], ["say
     assert.deepEqual([(await quote()).desk, await passedOver()], ["south", blamed]);
   });
 }
+
+knownBug(1148, test)("a desk that was passed over is still passed over after a restart", async () => {
+  await north.gateways[0].kill();
+  north.gateways[0].start();
+  await Promise.all([north.ready(), untilAllAreKnown()]);
+  assert.ok((await passedOver()).includes("west"));
+});

@@ -23,7 +23,11 @@ const COLUMNS = {
 const WRONG_BOOKS = [
   [(amount) => `UPDATE posted_entries SET amount = '${amount}' WHERE customer = 'bea'`, [101, 100], ["closing balance", "balance by entries of bea"]],
   [(customer) => `UPDATE posted_entries SET customer = '${customer}' WHERE kind = 'transfer_received'`, ["ann", "bea"], ["balance by entries of ann", "balance by entries of bea"]],
-  [(amount) => `UPDATE posted_balances SET amount = '${amount}' WHERE customer = 'bea'`, [99, 100], ["balances now"]],
+  [(amount) => `UPDATE posted_balances SET amount = '${amount}' WHERE customer = 'bea'`, [99, 100], ["balances now", "balance in the view of bea"]],
+  [(change) => `UPDATE posted_balances SET amount = amount + (${change}) * CASE customer WHEN 'ann' THEN 1 WHEN 'bea' THEN -1 ELSE 0 END`, [1, -1], ["balance in the view of ann", "balance in the view of bea"]],
+  [(customer) => `UPDATE posted_balances SET customer = '${customer}' WHERE id LIKE 'bea %'`, ["nobody", "bea"], ["balance in the view of bea"]],
+  [(asset) => `UPDATE posted_entries SET asset = ${asset} WHERE customer = 'bea'`, [1, 0], ["closing balance", "closing balance", "balance by entries of bea", "balance by entries of bea"]],
+  [(amount) => `UPDATE posted_entries SET amount = '${amount}' WHERE kind = 'deposit'`, [-1, 1000], ["closing balance", "balance by entries of ann"]],
   [(change) => `UPDATE posted_days SET closing = closing + ${change}`, [1, -1], ["closing balance"]],
 ];
 

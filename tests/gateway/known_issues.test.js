@@ -55,6 +55,13 @@ describe("a gateway in production", { concurrency: true }, () => {
     assert.deepEqual(codes, ["unknown_payee", "unknown_payee", "too_many_look_ups", "too_many_look_ups"]);
   });
 
+  test("a command whose database is down exits with 1, since it may work later", async () => {
+    const firm = create("north", "no-database", { database: { location: `postgres://trellis@127.0.0.1:${site.ports(1)}/postgres` } });
+    await firm.configure([]);
+    const codes = await Promise.all(["reconcile", "audit", "alarms", "rotate"].map((command) => trellis("gateway", command, firm.config).catch(({ code }) => code)));
+    assert.deepEqual(codes, [1, 1, 1, 1]);
+  });
+
   test("a gateway outlives SIGHUP", async () => {
     const firm = create("north", "hang-up");
     await firm.setUp([]);

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { appendFile, readFile, utimes, writeFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 
+import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork, trellis } from "./processes.js";
 
@@ -134,6 +135,24 @@ test("a reload revokes a token at every twin, although a tool has fixed the file
   await utimes(firm.config, 1, 1);
   await reload(firm.gateways[0], /reloaded gateway.toml|stay as they were/);
   assert.equal(await statusWith(firm, firm.tokensWithout.desk, 1), 401);
+});
+
+knownBug(1145, test)("so does a restart", async () => {
+  const firm = create("timeless-restart", { gateways: 2 }, "west");
+  await firm.configure([]);
+  const without = await read(firm.config);
+  await restart(firm.gateways[0]);
+  await eventually("it has recorded its file", async () => (await statusWith(firm, firm.token, 0)) === 200);
+  const added = (await trellis("gateway", "token", firm.config, "added", "read")).trim();
+  await edit(firm.gateways[1].config, "[[token]]", `${(await read(firm.config)).match(tableOf("added"))[0]}\n[[token]]`);
+  await reload(firm.gateways[0], RELOADED);
+  await restart(firm.gateways[1]);
+  await firm.ready();
+  await writeFile(firm.config, without);
+  await utimes(firm.config, 1, 1);
+  await restart(firm.gateways[0]);
+  await firm.ready();
+  assert.equal(await statusWith(firm, added, 1), 401);
 });
 
 test("a twin that has not yet got the ledger of a revocation shows that token nothing", async () => {

@@ -60,7 +60,9 @@ for (const [number, [name, lying]] of Object.entries(LIARS).entries()) {
     const { ledger } = await firm.deposit(address, "1234.56", "USD");
     lies = 0;
     await eventually("the gateway has heard the lie again and again", () => lies >= (lying.seals ? 100 : 5));
-    assert.deepEqual(await firm.balances(`c${number}`), {});
+    // True seals show the gateway that its books are behind, so it then gives no balance at all.
+    const { body } = await firm.send("GET", `/v1/customers/c${number}/balances`);
+    assert.deepEqual(body.balances ?? body.code, lying.seals ? [] : "try_later");
     assert.ok((await firm.call("GET", "/v1/status")).ledger < ledger);
     liar = {};
     assert.equal(await eventually("it is credited", async () => (await firm.balances(`c${number}`)).USD), "1234.56");

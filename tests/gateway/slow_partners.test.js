@@ -108,6 +108,21 @@ test("a paid request is locked until its review has allowed the money", async (t
   }
 });
 
+test("a remittance that is open when the network stalls is answered before a request that came much later", async (t) => {
+  const [offered, ended] = [gate(), gate()];
+  const signal = (name) => Promise.all(north.network.nodes.map((node) => node.signal(name)));
+  t.after(() => signal("SIGCONT").then(ended.open).then(() => north.settle("/v1/remittances", { ...EXCHANGE, payee_asset: "USD" }, { key: "stalled" })));
+  t.mock.method(toEast, "handle", (envelope, passOn) => (envelope.message.includes("private") ? (offered.open(), ended.then(passOn)) : passOn()));
+  const first = sendOnce("stalled", { payee_asset: "USD" }).then((reply) => ["first", reply.code]);
+  await offered;
+  await eventually("its transfer is open", async () => (await north.call("GET", "/v1/payments?search=stalled")).payments.length);
+  await signal("SIGSTOP");
+  // Each reply waits 10 s, and the first 3 s more for its cancellation.
+  const later = sleep(7_000).then(() => north.send("PUT", "/v1/customers/later", {})).then(() => ["later"]);
+  assert.deepEqual(await Promise.race([first, later]), ["first", "try_later"]);
+  await later;
+});
+
 test("a firm has no net position with itself", async () => {
   await clearOfMidnight();
   await north.addCustomer("ben");

@@ -1,13 +1,14 @@
 // A treasury order's money moves by ordinary remittances and payment requests, but only as the order says. East is north's issuer.
 
 import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
 import { after, before, describe, test } from "node:test";
 
 import { Firm } from "./firms.js";
 import { outcome, speakAs } from "./partner_firms.js";
 import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
 import { CENT, randomHex } from "./rival.js";
-import { SETBACKS } from "./setbacks.js";
+import { SETBACKS, whileStopped } from "./setbacks.js";
 
 const ORDERS = "/v1/treasury/orders";
 /** Each firm's screening service refuses a credit of its amount. */
@@ -97,6 +98,39 @@ describe("a treasury order", { concurrency: true }, () => {
     await issuer.receiver.expect("treasury_order.cancelled", (it) => it.id === theirs.id);
     assert.doesNotMatch(JSON.stringify(await firm.call("GET", "/v1/audit?limit=1000")), new RegExp(theirs.payment_request));
   });
+});
+
+for (const [who, restored] of [["the issuer has", () => [issuer]], ["both firms have", () => [firm, issuer]]]) {
+  test(`a redemption that was being screened reaches the issuer's staff, though ${who} lost its details`, async (t) => {
+    const backups = await Promise.all(restored().map(({ database }) => database.dump()));
+    const screening = t.mock.method(issuer.receiver, "screen", ({ type }) => (type === "credit.proposed" ? 500 : { verdict: "allow" }));
+    const order = await once(await place("redemption"), ({ status }) => status === "awaiting_issuer");
+    const { entry } = await creditFor(issuer, order);
+    await whileStopped({ gateways: restored().flatMap(({ gateways }) => gateways) }, () => Promise.all(backups.map((putBack) => putBack())));
+    screening.mock.restore();
+    // Nobody can say any more who sent it, so no service can screen it.
+    if (backups.length > 1) {
+      await issuer.receiver.expect("review.held", ({ id }) => id === entry.review);
+      await issuer.call("PUT", `/v1/reviews/${entry.review}/decision`, { allow: true });
+    }
+    await act(issuer, await heard(order), "complete", "FT5");
+    assert.equal((await ended(order)).status, "completed");
+  });
+}
+
+test("a redemption that was paid to a former reserve shows a problem, and is rejected once it is sent back", async (t) => {
+  const screening = t.mock.method(issuer.receiver, "screen", ({ type }) => (type === "credit.proposed" ? 500 : { verdict: "allow" }));
+  const order = await place("redemption");
+  const credit = await creditFor(issuer, order);
+  const settings = await readFile(issuer.config, "utf8");
+  const restartWith = (text) => whileStopped(issuer, () => writeFile(issuer.config, text)).then(() => issuer.ready());
+  t.after(() => restartWith(settings));
+  await restartWith(settings.replace('"reserve"', '"new-reserve"'));
+  screening.mock.restore();
+  assert.equal((await once(order, (it) => it.problem)).problem, "declined");
+  await issuer.receiver.expect("review.allowed", ({ id }) => id === credit.entry.review);
+  assert.equal(outcome(await refund(issuer, credit)), "confirmed");
+  assert.equal((await ended(order)).status, "rejected");
 });
 
 test("a customer's remittance to the reserve cannot be claimed as a redemption, even once its details are lost", async () => {

@@ -5,6 +5,7 @@ import { readFile, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
+import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { Site, sqliteFile, startNetwork, trellis } from "./processes.js";
 
@@ -37,6 +38,22 @@ test("the log has each decision and each transfer's result, and no personal deta
   assert.deepEqual(await records("--view-key", file, "--node", node, "--until", String(sent.ledger)), lines);
   assert.deepEqual(await records(north.config, "--after", String(sent.ledger - 1), "--until", String(sent.ledger)), lines.filter(({ ledger }) => ledger === sent.ledger));
   await failsWith(records(north.config, "--until", "99999999"), /newest ledger/);
+});
+
+knownBug(1149, test)("reconciliation finds money that was moved between two customers, with entries to fit", async () => {
+  // A balance's body begins with its customer's id, its asset and the length of its amount, whose lowest byte follows.
+  async function add(customer, units) {
+    const [{ body }] = await north.database.query(`SELECT body FROM posted_balances WHERE customer = '${customer}'`);
+    const [bytes, at] = [Buffer.from(body, "base64"), 4 + customer.length + 3];
+    bytes[at] += units;
+    await north.database.execute(`
+      UPDATE posted_balances SET amount = amount + (${units}), body = '${bytes.toString("base64")}' WHERE customer = '${customer}';
+      UPDATE posted_entries SET amount = amount + (${units}) WHERE customer = '${customer}' AND kind IN ('payment', 'transfer_received')`);
+  }
+  const move = (units) => add("ann", -units).then(() => add("bea", units));
+  await move(1);
+  const { exitCode } = await north.reconcile().finally(() => move(-1));
+  assert.equal(exitCode, 1);
 });
 
 test("an audit gives every balance and its backing, whatever the database says", async () => {

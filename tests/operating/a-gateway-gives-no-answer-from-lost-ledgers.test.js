@@ -2,6 +2,7 @@
 // Here the firms that stay come back with old disks.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { describe, test } from "node:test";
 
 import { Firms, allNeed, eventually } from "./firms.js";
@@ -26,7 +27,13 @@ async function loseLedgersAndRebuild(t, block, meanwhile) {
   await eventually("the books have every ledger", async () => (await gateway.call("/v1/status")).ledger >= ledger);
   assert.deepEqual([kept.status, lost.status, await gateway.balance()], ["confirmed", "confirmed", "7.00"]);
 
-  await restart();
+  await restart({
+    async meanwhile() {
+      const { ledger } = await it.pay();
+      for (const name of STAYING) await eventually(`${name} is on the new chain`, async () => (await it.info(name)).applied >= ledger);
+      assert.equal((await gateway.call("/v1/customers/maria/balances")).code, "try_later", "also without the restart's file");
+    },
+  });
   const answersNothing = async () => {
     const reads = [`/v1/payments/${lost.id}`, "/v1/customers/late", "/v1/customers/maria/balances", "/v1/customers/shop/history"];
     const orders = [gateway.order("lost", "maria", "shop", "2"), gateway.order("new", "shop", "maria", "3")];
@@ -50,7 +57,33 @@ async function loseLedgersAndRebuild(t, block, meanwhile) {
   assert.deepEqual([(await gateway.pay("lost", "maria", "shop", "2")).status, await gateway.balance()], ["confirmed", "7.00"]);
 }
 
+async function loseOnlyUnsavedLedgers(t) {
+  const it = await Firms.found(t, 34, allNeed(3, ["a", "b", "c", "d"]));
+  const gateway = await it.openGateway("a", STAYING);
+  await Promise.all([gateway.addCustomer("shop"), gateway.deposit(10)]);
+  await eventually("the deposit is credited", gateway.balance);
+  assert.equal((await gateway.pay("kept", "maria", "shop", "1")).status, "confirmed");
+  const execute = (sql) => execFileSync("sqlite3", ["-cmd", ".timeout 30000", it.path("gw/books.sqlite"), sql]);
+  execute("CREATE TRIGGER held BEFORE UPDATE ON posted_head BEGIN SELECT RAISE(ABORT, 'not yet'); END");
+  const restart = await backUp(it);
+  await gateway.deposit(5);
+  const promised = () => Number(execFileSync("sqlite3", ["-cmd", ".timeout 30000", it.path("gw/books.sqlite-promise"), "SELECT close_time_ms FROM promise"]));
+  const since = Date.now();
+  await gateway.deposit(5);
+  await eventually("it has promised a ledger that it cannot save", () => promised() > since);
+  await it.kill("gateway");
+  execute("DROP TRIGGER held");
+
+  await restart({ meanwhile: () => it.start("gateway") });
+  await eventually("the gateway is paused", async () => (await gateway.call("/ready")).code === "paused");
+  await it.stop("gateway");
+  assert.match((await it.run("gateway rebuild gw/gateway.toml")).all, /answered from ledgers \d+ to \d+, and never saved them/);
+  it.start("gateway");
+  assert.deepEqual([(await gateway.pay("new", "maria", "shop", "2")).status, await gateway.balance()], ["confirmed", "7.00"]);
+}
+
 describe("a gateway whose ledgers were given up stops, lists what is lost, and pays again once rebuilt", { concurrency: true }, () => {
   test("if they held only payments", (t) => loseLedgersAndRebuild(t, 27));
   test("if they changed the trust map", (t) => loseLedgersAndRebuild(t, 28, changeTheMap));
+  test("if it had died before it saved any of them", loseOnlyUnsavedLedgers);
 });

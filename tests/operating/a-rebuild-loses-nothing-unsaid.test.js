@@ -63,10 +63,15 @@ test("after a restart of the network that gave up ledgers", async (t) => {
   await gateway.addCustomer("maria", { name: "Maria Lopez" });
   await gateway.addCustomer("dee");
   await ask("PUT", "/v1/customers/dee/controls", { blocked: true });
+  await gateway.addCustomer("eve");
+  await ask("PUT", "/v1/customers/eve/controls", { blocked: false, daily_limits: { USD: "3" } });
+  await gateway.addCustomer("cal", { accepts_remittances: false });
   await gateway.deposit(500);
   const { address: underFirstSeed } = await gateway.addCustomer("gus");
   await changeSeed(it);
   const { address: underSecondSeed } = await gateway.addCustomer("shop");
+  await gateway.addCustomer("fay");
+  await ask("PUT", "/v1/customers/fay/controls", { blocked: true });
   await openLateBooks(it);
   const restartFile = await restart();
   await it.ok(`wallet pay treasury ${underSecondSeed} 25 USD`);
@@ -86,8 +91,17 @@ test("after a restart of the network that gave up ledgers", async (t) => {
   });
 
   await t.test("a customer whose creation and block were both given up comes back blocked", async () => {
-    await gateway.addCustomer("dee");
-    assert.equal((await ask("GET", "/v1/customers/dee/controls")).blocked, true);
+    // The second was created under a seed that was given up too.
+    for (const id of ["dee", "fay"]) {
+      await gateway.addCustomer(id);
+      assert.equal((await ask("GET", `/v1/customers/${id}/controls`)).blocked, true, id);
+    }
+  });
+
+  await t.test("a lost limit holds again, and a customer who was closed to remittances stays closed", async () => {
+    await gateway.addCustomer("eve");
+    const [{ daily_limits }, { accepts_remittances }] = [await ask("GET", "/v1/customers/eve/controls"), await ask("GET", "/v1/customers/cal")];
+    assert.deepEqual([daily_limits, accepts_remittances], [{ USD: "3" }, false]);
   });
 
   await t.test("a customer whose name was corrected keeps that name and her phone number", async () => {

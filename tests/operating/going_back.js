@@ -6,7 +6,8 @@ import { eventually } from "./firms.js";
 
 export const STAYING = ["a-1", "b-1"];
 
-/** Returns the function that restarts the network from this moment. That returns what to give `recover install`. */
+/** Returns the function that restarts the network from this moment. That returns what to give `recover install`.
+ * Its `meanwhile` runs before the gateway gets the restart's file. */
 export async function backUp(it) {
   const data = (name) => it.path(`${it.nodes[name].dir}/data`);
   await it.stop(...STAYING);
@@ -14,7 +15,7 @@ export async function backUp(it) {
   it.start(...STAYING);
   await it.untilVoting(...STAYING);
   cpSync(it.path("wallet"), it.path("backup-wallet"), { recursive: true });
-  return async () => {
+  return async ({ meanwhile } = {}) => {
     await it.kill(...STAYING, "c-1", "d-1");
     for (const name of STAYING) {
       it.remove(name, "data");
@@ -34,6 +35,7 @@ export async function backUp(it) {
     it.start(...STAYING);
     await it.untilVoting(...STAYING);
     if (!it.nodes.gateway) return restart;
+    await meanwhile?.();
     await it.ok(`recover install ${restart} gw`);
     await it.stop("gateway");
     it.start("gateway");

@@ -111,6 +111,7 @@ test("a customer whom the backup lacks gets its money once, by an import that sw
   await assert.rejects(trellis("gateway", "reconcile", north.config));
   for (let times = 0; times < 2; times++) await trellis("gateway", "import", north.config, file, "--sweep");
   assert.deepEqual(await north.balances("gus"), { USD: "21.00" });
+  assert.equal((await north.call("GET", "/v1/status")).key_prefix, "", "bob's old payments are in the base, and gus has made none");
   assert.equal((await north.reconcile()).exitCode, 0);
 });
 

@@ -52,6 +52,11 @@ export const nodeFolder = (network, name) => join(network.dir, "nodes", name);
 /** Ends the site, and saves its folder. */
 export async function pack(site, north, release) {
   await run("pg_dump", ["-f", join(site.folder, POSTGRES_DUMP), north.database.location]);
+  await packFolder(site, release);
+}
+
+/** The same for a site with no PostgreSQL. */
+export async function packFolder(site, release) {
   process.env.KEEP = "1";
   await site.close();
   const leftOut = ["north-postgres", "*-memory", "*.log", "log"].map((name) => `--exclude=${name}`);

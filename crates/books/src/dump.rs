@@ -25,6 +25,9 @@ pub enum Logged<'a> {
         transfer: Option<Hash>,
         /// `None` stands for all records of an append that no key opened.
         record: Option<&'a Record>,
+        /// Of a deal within the firm that reached the ledger after its deadline, and so moved nothing.
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        lapsed: bool,
     },
     Result {
         transfer: Hash,
@@ -37,7 +40,7 @@ impl Extract<'_> {
     pub fn lines(&self) -> Vec<Line<'_>> {
         let result = |transfer, outcome| vec![Logged::Result { transfer, outcome }];
         let logged = self.facts.iter().flat_map(|fact| match fact {
-            Fact::Appended(appended) => records_of(appended),
+            Fact::Appended(appended) => records_of(appended, self.header.close_time_ms),
             Fact::Settled { id, .. } => result(*id, Outcome::Settled),
             Fact::Ended { transfer, outcome } => result(*transfer, *outcome),
             _ => Vec::new(),
@@ -50,15 +53,19 @@ impl Extract<'_> {
     }
 }
 
-fn records_of<'a>(appended: &'a Appended) -> Vec<Logged<'a>> {
-    let logged = |index, record: Option<&'a Record>| Logged::Record {
-        append: appended.id,
-        index,
-        transfer: match record {
-            Some(Record::Deal(deal)) => appended.transfer_of(deal.route),
-            _ => None,
-        },
-        record,
+fn records_of<'a>(appended: &'a Appended, close_time_ms: u64) -> Vec<Logged<'a>> {
+    let logged = |index, record: Option<&'a Record>| {
+        let (transfer, deadline_ms) = match record {
+            Some(Record::Deal(deal)) => (appended.transfer_of(deal.route), deal.deadline_ms),
+            _ => (None, None),
+        };
+        Logged::Record {
+            append: appended.id,
+            index,
+            transfer,
+            record,
+            lapsed: transfer.is_none() && deadline_ms.is_some_and(|it| it < close_time_ms),
+        }
     };
     match &appended.records {
         Some((_, records)) => {

@@ -354,6 +354,7 @@ pub fn create(dir: &Path, config: &Config) -> Result<Applicant> {
         path.display()
     );
     key_file::write(&dir.join(&config.seed_file), &seed)?;
+    trellis_gateway::note_new_seed(dir, &seed.seed())?;
     // It may hold passwords.
     let mut file = OpenOptions::new()
         .write(true)

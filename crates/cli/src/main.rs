@@ -26,6 +26,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use trellis_client::ClientError;
 use trellis_client::wallet::WalletError;
+use trellis_gateway::{ApiError, SetupError};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -132,10 +133,14 @@ fn main() -> ExitCode {
     end_quietly_on_a_closed_pipe();
     run(Arguments::parse().command).unwrap_or_else(|error| {
         eprintln!("error: {}", explain(&error));
-        // A node that is down or behind is no fault of the input.
+        // A node or a database that is down or behind is no fault of the input.
         let may_pass = |cause: &(dyn std::error::Error + 'static)| match cause.downcast_ref() {
             Some(WalletError::Node(error)) => error.may_retry(),
-            _ => cause.downcast_ref().is_some_and(ClientError::may_retry),
+            _ => {
+                cause.downcast_ref().is_some_and(ClientError::may_retry)
+                    || cause.downcast_ref().is_some_and(SetupError::may_pass)
+                    || cause.downcast_ref().is_some_and(|it: &ApiError| it.retry)
+            }
         };
         ExitCode::from(if error.chain().any(may_pass) { 1 } else { 2 })
     })

@@ -254,6 +254,12 @@ pub enum SetupError {
     )]
     OldBooksMissing,
     #[error(
+        "this seed has no account, `database` has no books, and `init` did not make the seed in this folder, so no account was opened. \
+         If an earlier gateway has used the seed, check that setting, and see docs/gateway/upgrade.md. \
+         If none has, run the `certify` command that `init` printed for it, or `init` a new folder"
+    )]
+    SeedMayBeOld,
+    #[error(
         "the books are as they were, since they could not be rebuilt: {0}. Check that `nodes` are up and have every ledger since \
          the account's opening, and that each restart's file is installed in the gateway's folder"
     )]
@@ -292,6 +298,7 @@ impl SetupError {
         match self {
             SetupError::Seed(error) => error.may_pass(),
             SetupError::Listen(error) => error.may_pass(),
+            SetupError::NotCaughtUp => true,
             _ => self.may_retry(),
         }
     }

@@ -1,17 +1,30 @@
 //! Whether two spellings are of one name. Banks, phones and spreadsheets each drop other accents and punctuation.
 
+use std::collections::BTreeSet;
+
 use any_ascii::any_ascii_char;
 use unicode_normalization::UnicodeNormalization;
 use unicode_properties::{GeneralCategory, GeneralCategoryGroup, UnicodeGeneralCategory};
 
-/// Whether two names have the same words, or differ only in their spaces. Case, accents, punctuation and the order of the
+/// Whether two names have the same words, or one only lacks some spaces. Case, accents, punctuation and the order of the
 /// words do not count. A part of a name is not enough, since that can be the whole name of another person.
 pub fn names_agree(one: &str, other: &str) -> bool {
     let [mut one, mut other] = [one, other].map(words);
-    let is_respaced = one.concat() == other.concat();
+    let (own, others) = (breaks(&one), breaks(&other));
+    let is_respaced =
+        one.concat() == other.concat() && (own.is_subset(&others) || others.is_subset(&own));
     one.sort();
     other.sort();
     !one.is_empty() && (is_respaced || one == other)
+}
+
+/// Where each of these `words` ends, if they are written with no spaces. "Eric Aho" and "Erica Ho" differ only in that.
+fn breaks(words: &[String]) -> BTreeSet<usize> {
+    let ends = words.iter().scan(0, |end, word| {
+        *end += word.len();
+        Some(*end)
+    });
+    ends.collect()
 }
 
 /// In capitals, with no accents.
@@ -79,6 +92,7 @@ mod tests {
             ("Maria Elena Lopez", "Maria Luisa Lopez"),
             ("Maria Elena Lopez", "Elena Lopez"),
             ("Maria Lopez", "Maria Elena Lopez-Diaz"),
+            ("Eric Aho", "Erica Ho"),
             ("Lopez", "Jose Lopez"),
             ("Ali Ali Hassan", "Ali Hassan"),
             ("राम", "रमा"),

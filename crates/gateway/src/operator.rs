@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use trellis_books::records::Setting;
-use trellis_books::{Authority, Change, Decision, Request};
+use trellis_books::{Authority, Change, Decision, Request, Text};
 use trellis_client::wallet::Nodes;
 use trellis_ledger::trust::{self, SignedEdit};
 use trellis_ledger::{Amendment, PublicKey};
 
+use crate::account::new_key_prefix;
 use crate::config::Config;
 use crate::error::{ErrorCode, Reply, SetupError};
+use crate::forgotten_keys::find_forgotten_payment;
 use crate::giving_up::PATIENCE;
 use crate::intake::grounds;
 use crate::model::{CustomerDetails, id_or_phone};
@@ -70,6 +72,26 @@ impl Operator {
         )
         .await;
         Ok(())
+    }
+
+    /// To be called before [`Operator::sweep`]. Returns the new key prefix, if one of these customers shows that the books need one.
+    pub async fn bar_forgotten_keys(
+        &self,
+        customers: impl Iterator<Item = &str>,
+    ) -> Reply<Option<Text>> {
+        let customers = Reply::<Vec<_>>::from_iter(customers.map(id_or_phone))?;
+        let has_prefix = (self.engine.books).look(|rows| !rows.tables.key_prefix().is_empty());
+        if has_prefix.await? {
+            return Ok(None);
+        }
+        let found = find_forgotten_payment(&self.config, &self.engine, &customers).await;
+        let Some(payment) = found.map_err(|error| ErrorCode::TryLater.because(error))? else {
+            return Ok(None);
+        };
+        tracing::warn!(%payment, "a customer has made a payment that the books have forgotten");
+        let prefix = new_key_prefix();
+        self.record(Setting::KeyPrefix(prefix.clone())).await?;
+        Ok(Some(prefix))
     }
 
     pub async fn phone_owners(&self, phones: Vec<&String>) -> Reply<HashMap<String, String>> {

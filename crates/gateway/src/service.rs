@@ -21,7 +21,7 @@ use crate::certificates::Certificates;
 use crate::config::{Config, read_file};
 use crate::database::{Database, DatabaseError};
 use crate::expiry::end_expired;
-use crate::follower::Follower;
+use crate::follower::{Follower, Vouching};
 use crate::giving_up::PATIENCE;
 use crate::http::Port;
 use crate::intake::Intake;
@@ -44,7 +44,7 @@ use crate::treasury::Treasury;
 use crate::unscreened::hold_as_rules_change;
 use crate::upgrade::{self, IfInDoubt};
 use crate::webhooks::{Webhooks, gateway_name, heed_events, pass_over_events, record_deliveries};
-use crate::{account, moving};
+use crate::{account, moving, new_seed};
 
 /// Books that follow the ledger, and a writer for them. It has no ports, and stops when it is dropped.
 pub struct Engine {
@@ -316,7 +316,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
     ));
     tasks.spawn(books.clone().finish_erasures());
     tasks.spawn(end_expired(books.clone(), intake.clone()));
-    tasks.spawn(older.sweep_lost_addresses());
+    tasks.spawn(older.sweep_lost_addresses(!config.restarts.is_empty()));
     tasks.spawn(Rotation::new(config, books, intake, nodes).run());
     let payouts = Payouts::new(
         books.clone(),
@@ -347,6 +347,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         receipts: Receipts::new(config, books.clone(), Nodes::new(nodes.clone())?),
         intake: intake.clone(),
         certificates: certificates.clone(),
+        vouching: Vouching::new(books.clone(), nodes.clone()),
         probe: Probe::default(),
         metrics: metrics.clone(),
     };
@@ -381,7 +382,12 @@ pub(crate) async fn open_in(
         audit_mark_file: config.audit_mark_file.clone(),
         has_compliance: config.compliance.is_some(),
     };
-    let begin = async |seeds: &Seeds| account::begin(config, seeds, &nodes).await;
+    let begin = async |seeds: &Seeds| match account::begin(config, seeds, &nodes).await {
+        Err(SetupError::NotCertified(_)) if !new_seed::is_new(config, seeds) => {
+            Err(SetupError::SeedMayBeOld)
+        }
+        begun => begun,
+    };
     let books = Books::open(database, owner, begin).await?;
     books.learn_of_rules().await;
     Ok((books.into(), nodes))

@@ -24,6 +24,10 @@ impl Restarts {
         (self.0.iter()).filter_map(|signed| Some(signed.edit.restart()?.map))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Those that are for the map with this hash.
     pub fn of_map(&self, map: Hash) -> impl DoubleEndedIterator<Item = (&SignedEdit, &Restart)> {
         let all = self

@@ -10,7 +10,7 @@ use super::request::{Decision, Placement};
 use super::reserved::Subject;
 use crate::records::{
     Cancellation, Claim, Credit, Deal, Destination, Key, Order, Reason, Record, Refusal, Review,
-    ReviewState, Route, Trade, net_of_moves,
+    ReviewState, Route, SettingName, Trade, net_of_moves,
 };
 use crate::rows::Intended;
 use crate::values::{Id, Text};
@@ -274,8 +274,12 @@ pub fn undecided(draft: &mut Draft, key: &Key) -> Result<Option<Review>, Decisio
         stop_if(is_another, Decision::KeyReused)?;
         stop_if(review.is_open(), Decision::Held)?;
     }
+    draft.await_changes(&Subject::Setting(SettingName::KeyPrefix))?;
     // Also with a review, since the lost books may have ended that, and paid.
-    let is_stale = !key.text.as_str().starts_with(tables.key_prefix());
+    let is_stale = !key
+        .text
+        .as_str()
+        .starts_with(draft.books.tables.key_prefix());
     stop_if(is_stale && key.payout_row().is_none(), Decision::StaleKey)?;
     draft.await_changes(&Subject::Key(key.id))?;
     Ok(review)

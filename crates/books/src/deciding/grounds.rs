@@ -12,7 +12,7 @@ use super::draft::{Decided, Draft, stop_if};
 use super::presence::Stamp;
 use super::request::{Decision, Request};
 use super::reserved::Subject;
-use crate::records::{Policy, Setting, SettingName};
+use crate::records::{Policy, ReviewState, Setting, SettingName};
 use crate::values::{Id, Text};
 
 #[derive(Clone, Debug)]
@@ -62,6 +62,8 @@ pub enum Premise {
         customer: Option<Text>,
     },
     NoCustomer(Text),
+    /// The review with that id has not been refused.
+    NotRefused(Text),
     /// The policy in force is the one that this ledger recorded.
     Policy {
         changed: u64,
@@ -172,6 +174,11 @@ impl Premise {
             Premise::Policy { changed } => {
                 draft.await_changes(&Subject::Setting(SettingName::Policy))?;
                 draft.books.head.policy_changed == *changed
+            }
+            Premise::NotRefused(id) => {
+                draft.await_changes(&Subject::Review(id.clone()))?;
+                let review = draft.books.tables.reviews.get(id);
+                review.is_none_or(|it| it.state != ReviewState::Refused)
             }
             Premise::NoCustomer(id) => {
                 draft.await_changes(&Subject::Customer(id.clone()))?;

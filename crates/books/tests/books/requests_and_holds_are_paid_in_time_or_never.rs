@@ -41,6 +41,21 @@ fn a_capture_that_is_decided_in_time_and_reaches_a_ledger_too_late_moves_nothing
 }
 
 #[test]
+fn the_printed_log_marks_just_the_captures_that_came_too_late() {
+    for (wait_ms, is_late) in [(0, false), (4 * GAP_MS, true)] {
+        let mut it = Scene::new();
+        it.record(NORTH, hold("hold", 60, 3 * GAP_MS));
+        let append = it.at(NORTH).write(&[capture("capture", "hold", 60)]);
+        it.pass_ms(wait_ms);
+        it.accept(&[append]);
+        let ledger = it.net.ledgers.last().unwrap().clone();
+        let lines = serde_json::json!(it.at(NORTH).reader.read(&ledger).lines());
+        assert_eq!(it.is(NORTH, "capture") == Is::Expired, is_late);
+        assert_eq!(lines[0]["lapsed"] == true, is_late, "{lines}");
+    }
+}
+
+#[test]
 fn a_partner_cannot_use_an_authorization_after_its_request_has_expired() {
     let mut it = Scene::new();
     it.record(EAST, asking("bill", usd(9), 2 * GAP_MS));

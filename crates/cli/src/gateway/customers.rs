@@ -41,7 +41,16 @@ pub async fn import(config: &Config, file: &Path, sweep: bool, user: &str) -> Re
         print!("{lines}");
     }
     if sweep {
-        let swept = operator.sweep(customers.iter().map(|it| it.id.as_str()));
+        let ids = || customers.iter().map(|it| it.id.as_str());
+        let swept = async {
+            if let Some(prefix) = operator.bar_forgotten_keys(ids()).await? {
+                eprintln!(
+                    "These books have forgotten payments from before their account, so each new idempotency key must now begin with {prefix}\n\
+                     Set the customers' blocks and limits again, and see docs/gateway/upgrade.md"
+                );
+            }
+            operator.sweep(ids()).await
+        };
         swept
             .await
             .context("all were imported, and it is safe to run this again")?;

@@ -105,6 +105,8 @@ pub async fn save(
     } else {
         shown.clone()
     };
+    // A block is owed from the moment it is asked for, so it can hold though the rest of its form came too late.
+    let is_blocked_anyway = is_stale && blocked && present.is_blocked() && !shown.controls.blocked;
     // Saving again must keep a block, whether this form or a colleague has asked for it, and limits that the form left alone.
     let blocked = blocked || is_stale && present.is_blocked();
     let typed_limits = match typed_limits == shown.limits() {
@@ -121,5 +123,12 @@ pub async fn save(
         back: format!("/office/customers?customer={id}"),
         posted: &posted,
     };
+    if is_blocked_anyway {
+        let body = html! {
+            p.verdict role="status" { strong { "The block holds." } " Someone has changed this customer's controls since the page was opened, so your limits were not saved. Check them, and save again." }
+            (filled)
+        };
+        return Ok(form.say(body, None).await);
+    }
     Ok(form.saved_or(outcome, filled).await)
 }

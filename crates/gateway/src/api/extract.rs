@@ -48,7 +48,16 @@ impl FromRequestParts<Arc<Api>> for Caller {
         match parts.uri.path() {
             // An operator needs these two most while the books are behind, and they name no customer.
             "/metrics" | "/v1/status" => drop(api.policy.refresh().await),
-            _ if token_of(parts, api).is_some() => api.policy.current().await?,
+            path if token_of(parts, api).is_some() => {
+                if parts.method.is_safe() {
+                    let vouched = api.vouching.check().await;
+                    // Staff must be able to block a customer while no node answers. A page says that it may be out of date.
+                    if !path.starts_with("/office/") {
+                        vouched?;
+                    }
+                }
+                api.policy.current().await?
+            }
             _ if presented_token(parts).is_some() => api.policy.settled().await?,
             _ => {}
         }

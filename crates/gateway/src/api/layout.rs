@@ -25,6 +25,12 @@ const DAILY: [&str; 2] = ["reconciliation", "positions"];
 /// A page that reports on one `day` gets a form for choosing another. It is shown even if the books give no status, since
 /// it may have to say that something was done.
 pub async fn page(api: &Api, name: &str, day: Option<Day>, body: Markup) -> Response {
+    let body = html! {
+        @if api.vouching.has_failed() {
+            p.verdict.bad { strong { "This may be out of date." } " None of the gateway's nodes confirms that it has the newest ledger." }
+        }
+        (body)
+    };
     frame(&api.firm, status(api).await.ok(), name, day, body)
 }
 

@@ -340,7 +340,10 @@ fn text_cell(text: &Option<String>) -> Markup {
 }
 
 fn settlement(payment: &Option<PaidBy>) -> Markup {
-    html! { @if let Some(it) = payment { " " (grouped(&it.amount)) @if let Some(firm) = &it.firm { " from " (firm) } } }
+    html! { @if let Some(it) = payment {
+        " " (grouped(&it.amount)) @if let Some(firm) = &it.firm { " from " (firm) }
+        @if it.locked { ", " strong { "locked by a " a href="/office/reviews" { "review" } } }
+    } }
 }
 
 /// The form of a row of the list at `path`.

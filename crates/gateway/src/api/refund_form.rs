@@ -12,7 +12,9 @@ use super::state::Api;
 use crate::books::PaymentFilter;
 use crate::error::{ErrorCode, Reply};
 use crate::http::REPLY_TIME;
-use crate::model::{IncomingPayment, Payment, PaymentStatus, RefundRequest, Review, name_of};
+use crate::model::{
+    IncomingPayment, Payment, PaymentStatus, RefundRequest, Review, ReviewState, name_of,
+};
 
 /// So many of a customer's newest pending payments are looked through for refunds, and as many expired ones.
 const RECENT_PAYMENTS: usize = 1_000;
@@ -23,6 +25,8 @@ pub struct Refunds {
     /// Their amounts.
     in_flight: Vec<String>,
     held: Vec<Review>,
+    /// By a review, and not yet paid.
+    allowed: Vec<Review>,
     pending: Vec<Payment>,
     expired: Vec<Payment>,
 }
@@ -32,13 +36,24 @@ impl Refunds {
         let Some(id) = payment.id.as_ref().filter(|_| is_any(&payment.refundable)) else {
             return Ok(Refunds::default());
         };
+        let reviews = api.books.refunds_in_review(&payment.entry.customer, id);
+        let (mut allowed, held): (Vec<_>, _) =
+            (reviews.await?.into_iter()).partition(|it| it.state == ReviewState::Allowed);
+        let mut in_flight = api.books.refunds_in_flight(id).await?;
+        let pending = posted(api, payment, PaymentStatus::Pending).await?;
+        // The gateway tries an allowed one again and again, so at any moment it may be one of those two as well.
+        allowed.retain(|review| pending.iter().all(|it| it.id != review.id));
+        for review in &allowed {
+            let same = in_flight
+                .iter()
+                .position(|it| *it == review.proposal.amount);
+            same.map(|place| in_flight.remove(place));
+        }
         Ok(Refunds {
-            held: api
-                .books
-                .refunds_in_review(&payment.entry.customer, id)
-                .await?,
-            in_flight: api.books.refunds_in_flight(id).await?,
-            pending: posted(api, payment, PaymentStatus::Pending).await?,
+            held,
+            allowed,
+            in_flight,
+            pending,
             expired: posted(api, payment, PaymentStatus::Expired).await?,
         })
     }
@@ -57,6 +72,7 @@ impl Refunds {
             @for it in &self.held { (notice(plain(&it.proposal.amount), html! {
                 "waits for a " a href={ "/office/reviews?state=" (name_of(it.state)) } { "review" } ", and is paid as soon as that allows it."
             })) }
+            @for it in &self.allowed { (notice(plain(&it.proposal.amount), html! { "has been allowed, and will be paid as soon as it can be." })) }
             @for it in &self.pending { (notice(linked(it), html! { "is pending." })) }
             @for it in &self.expired { (notice(linked(it), html! { "has expired, and moved no money." })) }
         }
@@ -133,7 +149,9 @@ pub async fn carry_out(
         .done(),
         Ok(_) => act.show_repeat(&form).await?,
         Err(error) => match (error.code, is_repeat) {
-            (ErrorCode::KeyReused, _) | (ErrorCode::Held, true) => act.show_repeat(&form).await?,
+            (ErrorCode::KeyReused, _) | (ErrorCode::Held | ErrorCode::Declined, true) => {
+                act.show_repeat(&form).await?
+            }
             _ => form.not_done(error, again).await,
         },
     })

@@ -22,19 +22,28 @@ pub fn routes() -> Routes {
         .routes(routes!(put_rate))
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Asker {
+    /// The id or phone number of your customer who asks. Each then gets only a share of your firm's allowance at that firm.
+    from: Option<String>,
+}
+
 /// Ask another firm who a payee is
 ///
 /// Scope: `pay`.
 #[utoipa::path(get, path = "/v1/firms/{firm}/payees/{payee}", tag = "remittances",
-    params(("firm" = String, Path), ("payee" = String, Path, description = "An id or a phone number at that firm")),
+    params(("firm" = String, Path), ("payee" = String, Path, description = "An id or a phone number at that firm"), Asker),
     responses((status = 200, description = "What the firm says", body = Payee)))]
 pub async fn look_up_payee(
     api: Shared,
     caller: Caller,
     InPath((firm, payee)): InPath<(String, String)>,
+    InQuery(Asker { from }): InQuery<Asker>,
 ) -> Reply<Payee> {
     caller.needs(Scope::Pay)?;
-    api.remittances.look_up(&firm, &payee).await.map(Json)
+    let found = api.remittances.look_up(&firm, &payee, from.as_deref());
+    found.await.map(Json)
 }
 
 /// Get a desk's price for an exchange

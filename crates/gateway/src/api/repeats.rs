@@ -3,7 +3,7 @@
 //! A key that names one showing of a page fails as soon as a person, or a browser after Back, fills in another showing with the
 //! same order. So here a key follows from what is ordered, and from how many like orders came before. The same order again
 //! gets the same key, from any tab, clerk or gateway, and the books pay a key once. The next key is given only on a page that
-//! lists the earlier orders, or once those have all ended unpaid.
+//! lists the earlier orders, or once those have all ended unpaid, and no review has refused the last.
 
 use axum::response::Response;
 use maud::{Markup, html};
@@ -39,6 +39,8 @@ enum Fate {
     Unknown,
     /// It has moved no money, and never will.
     Unpaid,
+    /// The same, since a review has refused it.
+    Refused,
     /// It has paid, or still may. This says when it was ordered, and how it stands.
     Made(Markup),
 }
@@ -47,6 +49,8 @@ enum Fate {
 struct Series {
     unpaid: Vec<String>,
     made: Vec<(String, Markup)>,
+    /// The last one, if a review has refused that.
+    refused: Option<String>,
     next: String,
 }
 
@@ -70,7 +74,15 @@ impl Act {
 
     /// The form's own `key` counts only if it is one of this act's. Any other just ties its entries in the audit log together.
     pub async fn choose_key(&self, api: &Api, caller: &Caller, posted: &Posted) -> Reply<Keyed> {
-        let (own, Series { unpaid, made, next }) = (posted.get("key"), self.series(api).await?);
+        let (
+            own,
+            Series {
+                unpaid,
+                made,
+                refused,
+                next,
+            },
+        ) = (posted.get("key"), self.series(api).await?);
         IdempotencyKey::check(own)?;
         let made = Vec::from_iter(made.into_iter().map(|(key, _)| key));
         let named = unpaid
@@ -78,7 +90,8 @@ impl Act {
             .chain(&made)
             .chain([&next])
             .find(|it| *it == own);
-        let key = named.or(made.last()).unwrap_or(&next);
+        // Reloading the page that said that an order waits posts its form again, which must not get around the verdict.
+        let key = named.or(made.last()).or(refused.as_ref()).unwrap_or(&next);
         if key != own {
             let detail = json!({ "form_key": own, "idempotency_key": key });
             let actor = format!("token {}", caller.token.name);
@@ -88,13 +101,18 @@ impl Act {
         }
         Ok(Keyed {
             posted: posted.with("key", key),
-            is_repeat: made.contains(key),
+            is_repeat: made.contains(key) || (named.is_none() && *key != next),
         })
     }
 
     /// Lists the like orders, and offers to make one more.
     pub async fn show_repeat(&self, form: &Form<'_>) -> Reply<Response> {
-        let Series { made, next, .. } = self.series(form.api).await?;
+        let Series {
+            made,
+            refused,
+            next,
+            ..
+        } = self.series(form.api).await?;
         let (known, button) = match self {
             Act::Refund { .. } => (
                 "A refund of that amount has already been ordered.",
@@ -107,7 +125,10 @@ impl Act {
         };
         let another = form.posted.with("key", &next);
         let body = html! {
-            @if made.is_empty() {
+            @if made.is_empty() && refused.is_some() {
+                p.verdict role="status" { strong { "Nothing was ordered." } " A " a href="/office/reviews?state=refused" { "review" } " has refused that order." }
+                (another.button("Order it anew"))
+            } @else if made.is_empty() {
                 p.verdict role="status" { strong { "Nothing was ordered." } " A like order came first, and has ended unpaid." }
                 (another.button("Send it again"))
             } @else {
@@ -125,7 +146,7 @@ impl Act {
             .books
             .look(|rows| rows.tables.key_prefix().to_owned())
             .await?;
-        let (mut unpaid, mut made) = (Vec::new(), Vec::new());
+        let (mut unpaid, mut made, mut refused) = (Vec::new(), Vec::new(), None);
         loop {
             let subject = json!([self, unpaid.len() + made.len()]).to_string();
             let next = prefix.clone()
@@ -137,11 +158,20 @@ impl Act {
                 Act::Refund { .. } => fate_of_refund(api, &next).await?,
                 Act::Treasury { .. } => fate_of_treasury_order(api, &next).await?,
             };
+            let is_refused = matches!(fate, Fate::Refused);
             match fate {
-                Fate::Unknown => return Ok(Series { unpaid, made, next }),
-                Fate::Unpaid => unpaid.push(next),
-                Fate::Made(story) => made.push((next, story)),
+                Fate::Unknown => {
+                    return Ok(Series {
+                        unpaid,
+                        made,
+                        refused,
+                        next,
+                    });
+                }
+                Fate::Unpaid | Fate::Refused => unpaid.push(next.clone()),
+                Fate::Made(story) => made.push((next.clone(), story)),
             }
+            refused = is_refused.then_some(next);
         }
     }
 }
@@ -164,6 +194,7 @@ async fn fate_of_refund(api: &Api, key: &str) -> Reply<Fate> {
             Status::Pending => made(it.created_ms, paid("pending")),
             Status::Expired => Fate::Unpaid,
         },
+        (Some(_), Some(it)) if it.state == ReviewState::Refused => Fate::Refused,
         (Some(_), _) => Fate::Unpaid,
         (None, Some(it)) => match it.state {
             ReviewState::Screening | ReviewState::Held => made(
@@ -174,7 +205,7 @@ async fn fate_of_refund(api: &Api, key: &str) -> Reply<Fate> {
                 it.opened_ms,
                 html! { "The refund has been allowed, and is not paid yet." },
             ),
-            ReviewState::Refused => Fate::Unpaid,
+            ReviewState::Refused => Fate::Refused,
         },
         (None, None) => Fate::Unknown,
     })

@@ -114,6 +114,9 @@ async fn await_outcome(api: &Api, review: &Review) -> Reply<Option<Outcome>> {
     }
 }
 
+/// A field of the card that shows a refusal. From any other, Allow does not undo one that has come since.
+const REFUSAL_SEEN: &str = "refusal_seen";
+
 fn review_card(review: &Review, outcome: Option<Outcome>, viewer: &Caller, note: &str) -> Markup {
     let (proposal, is_own) = (
         &review.proposal,
@@ -160,6 +163,7 @@ fn review_card(review: &Review, outcome: Option<Outcome>, viewer: &Caller, note:
                     button disabled hidden {}
                     label { "Note" input name="note" value=(note) maxlength="200" required; }
                     @if !is_own { button name="allow" value="true" { "Allow" } }
+                    @if !may_refuse { input type="hidden" name=(REFUSAL_SEEN) value="true"; }
                     @if may_refuse { button name="allow" value="false" { "Refuse" } }
                     @if is_own { span { "You asked for it, so someone else must allow it." } }
                 })) }
@@ -171,7 +175,12 @@ fn review_card(review: &Review, outcome: Option<Outcome>, viewer: &Caller, note:
 async fn decide(api: Shared, caller: Caller, InPath(id): InPath<String>, posted: Posted) -> Reply {
     caller.needs(Scope::Office)?;
     caller.needs(Scope::Review)?;
-    let [allow, note] = posted.read(["allow", "note"])?;
+    let (allow, note, has_seen_refusal) = match posted.read(["allow", "note", REFUSAL_SEEN]) {
+        Ok([allow, note, _]) => (allow, note, true),
+        Err(_) => posted
+            .read(["allow", "note"])
+            .map(|[allow, note]| (allow, note, false))?,
+    };
     let form = Form {
         api: &api,
         page: "reviews",
@@ -183,7 +192,9 @@ async fn decide(api: Shared, caller: Caller, InPath(id): InPath<String>, posted:
             allow: read_bool(allow)?,
             note: Some(read_required("a note", note)?),
         };
-        api.orders.decide_review(&id, &caller.token, decision).await
+        api.orders
+            .decide_review_as_seen(&id, &caller.token, decision, has_seen_refusal)
+            .await
     };
     let card = |review: &Review, outcome| review_card(review, outcome, &caller, posted.get("note"));
     Ok(match decided.await {

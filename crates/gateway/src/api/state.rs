@@ -12,6 +12,7 @@ use super::probe::Probe;
 use crate::books::Books;
 use crate::certificates::Certificates;
 use crate::error::{ApiError, ErrorCode};
+use crate::follower::Vouching;
 use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::model::Customer;
@@ -36,6 +37,7 @@ pub struct Api {
     pub office: Office,
     pub receipts: Receipts,
     pub certificates: Certificates,
+    pub vouching: Arc<Vouching>,
     pub probe: Probe,
     pub metrics: Arc<Metrics>,
 }

@@ -264,7 +264,7 @@ impl Books {
                 firm: row.firm.clone(),
                 reference: row.reference.clone(),
                 refund_of: refund_of.or_else(|| refund?.refund_of.clone()),
-                review: row.review.clone(),
+                review: row.review.as_ref().map(|it| self.review_ids.id_of(it)),
                 part: None,
                 may_be_remittance: None,
                 details,

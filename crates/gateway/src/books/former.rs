@@ -8,7 +8,7 @@ use trellis_books::rows::{
     Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits, InForce,
     Intended, IntentState, Payout, PayoutPart, Refused, TokenSpending, Transfer,
 };
-use trellis_books::{Table, Tables, Text};
+use trellis_books::{Table, Tables};
 
 use super::Books;
 use super::tables::{Stored, decode, on_each_table};
@@ -143,50 +143,11 @@ impl Books {
         rows.into_iter().map(read).collect()
     }
 
-    /// Payers may still use those.
-    pub(crate) async fn note_lost_addresses(&self) -> Result<()> {
-        let lost = self.changed_rows::<Address>().await?.into_iter();
-        let lost = lost
-            .map(|(it, _)| json!({ "source": "lost_addresses", "id": it.customer, "body": "" }));
-        let mut session = self.database.transaction().await?.unhurried();
-        for part in Vec::from_iter(lost).chunks(super::tables::ROWS_IN_A_STATEMENT) {
-            session
-                .upsert("former_rows", part, "ON CONFLICT DO NOTHING")
-                .await?;
-        }
-        session.commit().await
-    }
-
     pub(crate) async fn end_rebuild(&self) -> Result<()> {
         let mut session = self.database.transaction().await?.unhurried();
         super::erasures::forget_those_of_lost_ledgers(&mut session, self.database.spare()).await?;
-        let sql = "DELETE FROM former_rows WHERE source <> 'lost_addresses'";
+        let sql = "DELETE FROM former_rows WHERE source NOT IN ('lost_addresses', 'lost_reviews')";
         session.execute(sql, vec![]).await?;
         session.commit().await
-    }
-
-    /// Those of such customers whom the books have. `None` once there are no more to wait for.
-    pub(crate) async fn holders_of_lost_addresses(&self) -> Result<Option<Vec<Text>>> {
-        let mut session = self.database.read().await?;
-        if session
-            .first::<()>("SELECT 1 FROM former_rows LIMIT 1", vec![])
-            .await?
-            .is_none()
-        {
-            return Ok(None);
-        }
-        let sql = "SELECT id FROM former_rows JOIN posted_customers USING (id) WHERE source = 'lost_addresses'";
-        let ids: Vec<(String,)> = session.query(sql, vec![]).await?;
-        Ok(Some(
-            ids.into_iter()
-                .filter_map(|(id,)| Text::new(id).ok())
-                .collect(),
-        ))
-    }
-
-    pub(crate) async fn forget_lost_addresses(&self, customer: &Text) -> Result<()> {
-        let sql = "DELETE FROM former_rows WHERE source = 'lost_addresses' AND id = $1";
-        let mut session = self.database.write().await?;
-        session.execute(sql, vec![customer.as_str().into()]).await
     }
 }

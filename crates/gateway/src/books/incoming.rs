@@ -177,7 +177,7 @@ impl Books {
         let reviews = Vec::from_iter(
             entries
                 .iter()
-                .map(|it| Text::new(it.review.as_deref()?).ok()),
+                .map(|it| self.review_ids.name_of(it.review.as_deref()?)),
         );
         let states = self.look(move |rows| {
             let state =

@@ -304,7 +304,7 @@ impl Books {
             firm: it.firm.as_ref().map(Text::to_string),
             amount: self.assets().format(row.intent.money.asset, it.amount),
             ledger: it.ledger,
-            review: it.review.as_ref().map(Text::to_string),
+            review: (it.review.as_ref()).map(|it| self.review_ids.id_of(it.as_str())),
             locked: false,
         })
     }

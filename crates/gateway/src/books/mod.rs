@@ -29,6 +29,7 @@ mod intents;
 mod kept;
 mod loading;
 mod looking;
+mod lost_addresses;
 mod lost_tenure;
 mod memory;
 mod network;
@@ -48,6 +49,7 @@ mod references;
 mod refusals;
 mod remittances;
 mod reports;
+mod review_ids;
 mod review_queue;
 mod reviews;
 mod rows;
@@ -61,6 +63,7 @@ pub mod tables;
 mod tests;
 mod treasury;
 mod undecided;
+mod unkept;
 mod untallied;
 mod webhooks;
 mod working;
@@ -95,7 +98,8 @@ use self::putting_back::PuttingBack;
 pub use self::refusals::{RefusalFilter, RefusalPage};
 pub use self::remittances::{
     Asker, Described, Disclosure, Draw, Inquiries, Inquiry, Offered, Offers, Price, Ration, Recall,
-    Recalled, Sought, Tariff, Told, issuers_order_id, owner_of_credit, redemption_id,
+    Recalled, Sought, Tariff, Told, as_banks_print, issuers_order_id, owner_of_credit,
+    redemption_id,
 };
 pub use self::reports::ByAsset;
 pub use self::review_queue::{LONGEST_PAUSE_MS, ReviewWork};
@@ -119,6 +123,9 @@ pub struct Books {
     seeds: Seeds,
     genesis: Genesis,
     network: Hash,
+    /// As it was at the start.
+    unkept: Option<unkept::Unkept>,
+    review_ids: review_ids::ReviewIds,
     proven: Proven,
     progress: Arc<Progress>,
     pub(crate) working: Arc<WorkingSet>,

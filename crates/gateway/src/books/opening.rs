@@ -17,8 +17,10 @@ use super::looking::Lookups;
 use super::memory::{Progress, Proven, Trust};
 use super::network::{read_proven, save_assets};
 use super::putting_back::PuttingBack;
+use super::review_ids::ReviewIds;
 use super::saving::Saver;
 use super::tables::{decode, encode};
+use super::unkept::Unkept;
 use super::working::WorkingSet;
 use crate::SetupError;
 use crate::database::{self, Database, Session};
@@ -128,6 +130,8 @@ impl Books {
             seeds: owner.seeds,
             genesis,
             network: owner.network,
+            unkept: Unkept::read(&mut session).await?,
+            review_ids: ReviewIds::read(&mut session).await?,
             proven: Proven::new(trust, rulebook),
             progress,
             sieve: Default::default(),

@@ -23,6 +23,10 @@ impl Books {
         ledgers: &[Ledger],
         new_trust: Option<&Trust>,
     ) -> Result<std::result::Result<Arc<Head>, Stop>> {
+        if self.has_answered_from_other_than(ledgers).await? {
+            self.saved().await;
+            return Ok(Err(Stop::OtherChain(self.working.head().last.sequence + 1)));
+        }
         let (mut sieve, mut unpromised) = (self.sieve.lock().await, ledgers.last());
         let mut rest = ledgers.iter();
         loop {

@@ -1,12 +1,13 @@
 //! Starting the books over from the account's opening.
 
 use trellis_books::DAY_MS;
+use trellis_books::records::BaseName;
 use trellis_books::rows::{BaseSeen, Head};
 
 use super::admission::salvage;
 use super::opening::found;
 use super::saving::lock_head;
-use super::tables::{self, Stored, decode};
+use super::tables::{self, decode};
 use super::{Books, Opening, Trust};
 use crate::database::{Result, Session};
 
@@ -24,12 +25,8 @@ impl Books {
             salvage(&self.database, &mut session).await?;
         }
         let head = lock_head(&mut session).await?;
-        let mut base_ledger = i64::MAX.unsigned_abs();
-        for seen in bodies::<BaseSeen>(&mut session, "SELECT body FROM posted_bases").await? {
-            if seen.chunks == seen.base.chunks {
-                base_ledger = seen.base.ledger;
-            }
-        }
+        let base = whole_base(&mut session).await?;
+        let base_ledger = base.map_or(i64::MAX.unsigned_abs(), |it| it.ledger);
         // Books that have not found their base have posted nothing yet.
         let first_day = match head.stage {
             trellis_books::rows::Stage::Live => head.carried_ms.map_or(0, |it| it / DAY_MS + 1),
@@ -60,6 +57,11 @@ impl Books {
         self.bookmark().await.map(drop)
     }
 
+    /// The one that the books begin with, once they have found it.
+    pub(crate) async fn base(&self) -> Result<Option<BaseName>> {
+        whole_base(&mut self.database.read().await?).await
+    }
+
     pub(super) fn opening_of(&self, head: &Head) -> Opening {
         Opening {
             genesis: self.genesis.clone(),
@@ -76,7 +78,13 @@ impl Books {
     }
 }
 
-async fn bodies<R: Stored>(session: &mut Session, sql: &str) -> Result<Vec<R>> {
-    let rows: Vec<(String,)> = session.query(sql, vec![]).await?;
-    rows.iter().map(|(body,)| decode(body)).collect()
+async fn whole_base(session: &mut Session) -> Result<Option<BaseName>> {
+    let sql = "SELECT body FROM posted_bases";
+    for (body,) in session.query::<(String,)>(sql, vec![]).await? {
+        let BaseSeen { base, chunks } = decode(&body)?;
+        if chunks == base.chunks {
+            return Ok(Some(base));
+        }
+    }
+    Ok(None)
 }

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use trellis_books::DAY_MS;
-use trellis_books::rows::Head;
+use trellis_books::rows::{Balance, Head};
 use trellis_ledger::AssetId;
 
 use super::entries::balances_of;
+use super::tables::Stored;
 use super::{Books, read_head};
 use crate::database::{Cell, Key, Param, Result, Session};
 use crate::error::{ApiError, ErrorCode};
@@ -18,6 +19,10 @@ pub type ByAsset = BTreeMap<AssetId, i128>;
 const ENTRIES_CUSTOMER: Key = Key {
     table: "posted_entries",
     column: "customer",
+};
+const BALANCE_ID: Key = Key {
+    table: Balance::TABLE,
+    column: "id",
 };
 const OF_THE_DAY: &str = "FROM posted_entries WHERE close_time_ms >= $1 AND close_time_ms < $2";
 
@@ -200,18 +205,16 @@ impl Books {
                 "GROUP BY customer, asset",
             )
             .await?;
+        let names = Vec::from_iter(ids.iter().map(String::as_str));
+        let balances = balances_of(&mut session, &names).await?;
+        let in_the_view = self.check_view(&mut session, &balances).await?;
         // Each balance as its row has it, and as its entries do.
         let mut both = BTreeMap::from_iter(
             sums.into_iter()
                 .map(|it| ((it.customer, it.asset), (0, it.total))),
         );
         let mut unswept = BTreeMap::from_iter(ids.iter().map(|id| (id.clone(), ByAsset::new())));
-        for it in balances_of(
-            &mut session,
-            &Vec::from_iter(ids.iter().map(String::as_str)),
-        )
-        .await?
-        {
+        for it in balances {
             let (kept, entered) = both.entry((it.customer.to_string(), it.asset)).or_default();
             *kept = it.amount;
             *entered += if begins_at_the_base {
@@ -230,8 +233,33 @@ impl Books {
         Ok(Holders {
             ledger: head.last.sequence,
             unswept,
-            differences: differences.collect(),
+            differences: differences.chain(in_the_view).collect(),
         })
+    }
+
+    /// The view `balances` shows a column that is kept beside each of these rows.
+    async fn check_view(&self, session: &mut Session, rows: &[Balance]) -> Result<Vec<Difference>> {
+        let ids = rows
+            .iter()
+            .map(|it| Balance::id(&(it.customer.clone(), it.asset)));
+        let sql = format!("SELECT customer, asset, {} AS total", session.sum("true"));
+        let shown = session.query_by::<Sum>(
+            &sql,
+            BALANCE_ID,
+            Vec::from_iter(ids),
+            "GROUP BY customer, asset",
+        );
+        let shown = shown.await?;
+        let shown = BTreeMap::from_iter(
+            shown
+                .iter()
+                .map(|it| ((it.customer.as_str(), it.asset), it.total)),
+        );
+        Ok(Vec::from_iter(rows.iter().filter_map(|it| {
+            let id = it.customer.as_str();
+            let shown = shown.get(&(id, it.asset)).copied().unwrap_or(0);
+            self.difference("balance in the view", Some(id), it.asset, shown, it.amount)
+        })))
     }
 
     /// `None` if the two are equal.

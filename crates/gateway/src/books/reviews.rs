@@ -37,7 +37,7 @@ impl Books {
 
     pub async fn review_row(&self, id: &str) -> Reply<records::Review> {
         check_text("an id", id)?;
-        let id = Text::new(id).ok();
+        let id = self.review_ids.name_of(id);
         let found = self.look(move |rows| rows.tables.reviews.get(id.as_ref()?).cloned());
         (found.await?).ok_or_else(|| ErrorCode::NotFound.because("there is no review with that id"))
     }
@@ -64,7 +64,8 @@ impl Books {
         let mut params = vec![name_of(state).as_str().into(), (limit as u64 + 1).into()];
         let mut from = String::new();
         if let Some(id) = cursor {
-            params.extend([self.review_row(id).await?.opened_ms.into(), id.into()]);
+            let last = self.review_row(id).await?;
+            params.extend([last.opened_ms.into(), last.id.as_str().into()]);
             from = format!("AND (opened_ms, id) {after} ($3, $4)");
         }
         let sql = format!(
@@ -79,7 +80,8 @@ impl Books {
             .collect::<Result<_>>()?;
         Ok(ReviewPage {
             reviews: self.show_reviews(&mut session, &rows).await?,
-            next: (bodies.len() > limit).then(|| rows[limit - 1].id.to_string()),
+            next: (bodies.len() > limit)
+                .then(|| self.review_ids.id_of(rows[limit - 1].id.as_str())),
         })
     }
 
@@ -115,7 +117,12 @@ impl Books {
                 }
                 Reviewed::Credit { .. } => self.propose_credit(row, entries.next().flatten()),
             };
-            show_review(row, proposal, &texts)
+            show_review(
+                self.review_ids.id_of(row.id.as_str()),
+                row,
+                proposal,
+                &texts,
+            )
         };
         Ok(rows.iter().map(show).collect())
     }
@@ -157,7 +164,7 @@ impl Books {
     }
 }
 
-fn show_review(row: &records::Review, proposal: Proposal, texts: &Texts) -> Review {
+fn show_review(id: String, row: &records::Review, proposal: Proposal, texts: &Texts) -> Review {
     let text = |hash: Hash| match texts.get(hash) {
         Kept::Present(text) => text,
         Kept::Lost => LOST.into(),
@@ -166,7 +173,7 @@ fn show_review(row: &records::Review, proposal: Proposal, texts: &Texts) -> Revi
     let state = ReviewState::from(row.state);
     let (verdict, decided_ms) = row.verdict.clone().filter(|_| !row.is_open()).unzip();
     Review {
-        id: row.id.to_string(),
+        id,
         state,
         reason: match (row.reason, &row.of) {
             (Some(hash), _) => text(hash),

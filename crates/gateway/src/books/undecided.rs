@@ -23,9 +23,10 @@ impl Books {
         })))
     }
 
-    /// The open reviews of refunds of the payment `id`, which `customer` has received.
+    /// The reviews of refunds of the payment `id`, which `customer` has received, if they are open or the gateway has yet to pay them.
     pub async fn refunds_in_review(&self, customer: &str, id: &str) -> Reply<Vec<Review>> {
-        let sql = "SELECT body FROM posted_reviews WHERE state IN ('screening', 'held')";
+        let sql = "SELECT body FROM posted_reviews WHERE state IN ('screening', 'held')
+            UNION ALL SELECT body FROM review_work JOIN posted_reviews USING (id) WHERE review_work.state = 'allowed'";
         let mut session = self.database.read().await?;
         let (bodies, mut own): (Vec<(String,)>, _) =
             (session.query(sql, vec![]).await?, Vec::new());
@@ -36,7 +37,16 @@ impl Books {
             }
         }
         let mut shown = self.show_reviews(&mut session, &own).await?;
-        shown.retain(|it| it.proposal.subject["refund_of"] == id);
+        drop(session);
+        let unanswered = self.look(move |rows| {
+            let is_unanswered = |it: &&records::Review| {
+                let answered = it.key().and_then(|key| rows.tables.answers.get(&key.id));
+                answered.is_none_or(|it| it.answer.is_pending())
+            };
+            Vec::from_iter(own.iter().filter(is_unanswered).map(|it| it.id.to_string()))
+        });
+        let unanswered = unanswered.await?;
+        shown.retain(|it| it.proposal.subject["refund_of"] == id && unanswered.contains(&it.id));
         Ok(shown)
     }
 

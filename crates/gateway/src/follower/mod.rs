@@ -17,6 +17,7 @@ mod other_chain;
 mod search;
 #[cfg(test)]
 mod tests;
+mod vouching;
 mod waiting;
 #[cfg(test)]
 mod withheld_seals_stop_no_gateway;
@@ -40,6 +41,7 @@ use self::download::{QUIET_TIME, download};
 use self::error::FollowError;
 pub use self::ledgers::Ledgers;
 use self::search::{Found, Search};
+pub use self::vouching::Vouching;
 use self::waiting::Waiting;
 use crate::books::{Books, Trust};
 use crate::clock::Pulse;
@@ -89,12 +91,13 @@ impl Follower {
     pub async fn run(self, nodes: Vec<Client>) -> Infallible {
         // Each node has a task of its own, so that the work which a liar causes holds up no other.
         let (follower, mut tasks) = (Arc::new(self), JoinSet::new());
+        let vouching = Vouching::new(follower.books.clone(), nodes.clone());
         for (place, node) in nodes.into_iter().enumerate() {
-            let follower = follower.clone();
+            let (follower, vouching) = (follower.clone(), vouching.clone());
             tasks.spawn(async move {
                 tokio::select! {
                     never = follower.read(place, &node) => never,
-                    never = contact::keep(&follower.books, &node) => never,
+                    never = contact::keep(&follower.books, &node, &vouching) => never,
                     never = follower.watch_for_other_chain(&node) => never,
                 }
             });

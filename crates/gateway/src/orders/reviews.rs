@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use trellis_books::records::ReviewState::{self, Allowed, Held, Refused};
 use trellis_books::records::{self, Verdict};
-use trellis_books::{Authority, Credential, Decision, Money, Request};
+use trellis_books::{Authority, Credential, Decision, Money, Premise, Request};
 
 use super::{Orders, unrecorded};
 use crate::error::{ErrorCode, Reply};
@@ -19,14 +19,28 @@ impl Orders {
         &self,
         id: &str,
         token: &Credential,
+        decision: ReviewDecision,
+    ) -> Reply<Review> {
+        self.decide_review_as_seen(id, token, decision, true).await
+    }
+
+    /// The same, but it undoes a refusal only for a person who `has_seen_refusal`.
+    pub async fn decide_review_as_seen(
+        &self,
+        id: &str,
+        token: &Credential,
         ReviewDecision { allow, note }: ReviewDecision,
+        has_seen_refusal: bool,
     ) -> Reply<Review> {
         note.iter()
             .try_for_each(|note| check_text("a note", note))?;
         let state = if allow { Allowed } else { Refused };
         let find = || self.books.review_row(id);
         let row = self.books.find_in_the_present(find).await?;
-        let decision = self.give_verdict(&row, state, Some(token), note).await?;
+        let premise = (allow && !has_seen_refusal).then(|| Premise::NotRefused(row.id.clone()));
+        let decision = self
+            .give_verdict(&row, state, Some(token), note, premise)
+            .await?;
         if decision == Decision::Stopped {
             return Err(ErrorCode::AlreadyDecided
                 .because("that row's payout has been cancelled, so it can only be refused"));
@@ -36,7 +50,7 @@ impl Orders {
         let review = self.books.review(id).await?;
         if decision == Decision::Done || review.state == state.into() {
             Ok(review)
-        } else if allow && row.key().is_none() {
+        } else if allow && has_seen_refusal && row.key().is_none() {
             Err(ErrorCode::AlreadyRefunded
                 .because("that money has gone back to its sender, or is on its way"))
         } else {
@@ -111,7 +125,7 @@ impl Orders {
         let note = (state == Held || answer.reason.is_some()).then(|| answer.explain());
         let row = self.books.review_row(id).await?;
         if let Decision::NeedsApproval { above } =
-            self.give_verdict(&row, state, None, note).await?
+            self.give_verdict(&row, state, None, note, None).await?
         {
             self.hold_for_a_person(
                 id,
@@ -127,7 +141,7 @@ impl Orders {
 
     pub async fn hold_for_a_person(&self, id: &str, reason: String) -> Reply<()> {
         let row = self.books.review_row(id).await?;
-        self.give_verdict(&row, Held, None, Some(reason))
+        self.give_verdict(&row, Held, None, Some(reason), None)
             .await
             .map(drop)
     }
@@ -138,6 +152,7 @@ impl Orders {
         state: ReviewState,
         token: Option<&Credential>,
         note: Option<String>,
+        premise: Option<Premise>,
     ) -> Reply<Decision> {
         let verdict = Verdict {
             review: review.id.clone(),
@@ -145,7 +160,8 @@ impl Orders {
             by: token.map(|it| it.name.clone()),
             details: self.keep_any(&review.customer, note).await?,
         };
-        self.ask(Request::Verdict(verdict), &grounds(token)).await
+        self.ask(Request::Verdict(verdict), &grounds(token).given(premise))
+            .await
     }
 
     pub(super) fn approval_reason(&self, Money { asset, amount }: Money) -> String {

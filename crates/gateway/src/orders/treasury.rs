@@ -2,7 +2,7 @@
 
 use tokio::time::Instant;
 use trellis_books::records::TreasuryOrder;
-use trellis_books::{Credential, Decision, Id, Request};
+use trellis_books::{Credential, Decision, Id, Premise, Request};
 
 use super::{Orders, PATIENCE, unrecorded};
 use crate::error::Reply;
@@ -15,8 +15,18 @@ impl Orders {
         order: TreasuryOrder,
         by: Option<&Credential>,
     ) -> Reply<TreasuryOrder> {
+        self.record_step_given(order, by, Vec::new()).await
+    }
+
+    /// The same, but it is `try_later` if one of the `premises` no longer holds.
+    pub async fn record_step_given(
+        &self,
+        order: TreasuryOrder,
+        by: Option<&Credential>,
+        premises: Vec<Premise>,
+    ) -> Reply<TreasuryOrder> {
         let (id, order) = (order.id, order.into());
-        let (grounds, by) = (grounds(by), by.map(|it| it.name.clone()));
+        let (grounds, by) = (grounds(by).given(premises), by.map(|it| it.name.clone()));
         let asked = (self.intake).ask(
             Request::Treasury { order, by },
             &grounds,

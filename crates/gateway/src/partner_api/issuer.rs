@@ -5,12 +5,11 @@ use std::sync::Arc;
 use trellis_books::records::{TreasuryKind, TreasuryOrder, TreasuryState};
 use trellis_books::{Id, Text};
 
-use crate::books::{Books, issuers_order_id, redemption_id};
+use crate::books::{Books, as_banks_print, issuers_order_id, redemption_id};
 use crate::clock::now_ms;
 use crate::config::Remittances;
 use crate::error::{ErrorCode, Reply, SetupError};
 use crate::model::{TreasuryStatus, short_text, to_text};
-use crate::names::words;
 use crate::orders::Orders;
 use crate::partners::{TreasuryNotice, TreasuryReport};
 
@@ -64,8 +63,7 @@ impl Issuer {
             let id = issuers_order_id(self.books.keys(), &(0u8, firm, &reference, earlier));
             if self.books.treasury_order(id).await?.is_none() {
                 // The ids of orders from earlier releases follow from the reference as it was written.
-                let is_alike = |other: &str| as_banks_print(other) == reference;
-                let mut alike = self.books.fundings_of(firm, is_alike).await?;
+                let mut alike = self.books.fundings_of(firm, &notice.bank_reference).await?;
                 alike.sort_by_key(|it| it.link != Some(Id(notice.link)));
                 if let Some(answer) = alike.iter().find_map(|it| answer_beside(it, notice)) {
                     return answer;
@@ -128,11 +126,6 @@ impl Issuer {
             problem: None,
         })
     }
-}
-
-/// Banks change the case of a reference, and drop its spaces, punctuation and accents.
-fn as_banks_print(reference: &str) -> String {
-    words(reference).concat()
 }
 
 /// The answer to a funding, if `order` has its bank reference and has not freed that.

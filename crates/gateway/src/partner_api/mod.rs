@@ -184,7 +184,9 @@ impl PartnerServer {
         let grounds = &grounds(Authority::Partner(to_text("a firm", firm)?));
         let present = &Present { intake, grounds };
         Ok(match question {
-            Question::LookUp { payee } => json!(payees.look_up(firm, &payee).await?),
+            Question::LookUp { payee, sender } => {
+                json!(payees.look_up(firm, &payee, sender).await?)
+            }
             Question::Find { phone, sender } => {
                 json!(payees.naming.find(firm, &phone, sender).await?)
             }

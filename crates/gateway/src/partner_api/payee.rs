@@ -77,9 +77,18 @@ impl Payees {
         self.webhooks.as_ref().is_some_and(|it| it.screens())
     }
 
-    pub(super) async fn look_up(&self, firm: &str, payee: &str) -> Reply<Payee> {
-        let (Customer { id, name, .. }, ..) =
-            self.find(firm, payee, None, Asker::default()).await?;
+    pub(super) async fn look_up(
+        &self,
+        firm: &str,
+        payee: &str,
+        sender: Option<String>,
+    ) -> Reply<Payee> {
+        sender.as_deref().map(id_or_phone).transpose()?;
+        let asker = Asker {
+            sender,
+            ..Asker::default()
+        };
+        let (Customer { id, name, .. }, ..) = self.find(firm, payee, None, asker).await?;
         if name.is_some() && !self.naming.may_name(firm, &id).await? {
             return Err(ErrorCode::TooManyLookUps.because(
                 "this firm has been told too many names today; use /v1/payees, or ask it to raise names_per_day",

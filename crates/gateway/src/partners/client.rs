@@ -138,9 +138,9 @@ impl Partners {
         place.map_err(|_| unavailable(firm, "too many remittances wait for it"))
     }
 
-    pub async fn look_up(&self, firm: &str, payee: &str) -> Reply<Payee> {
+    pub async fn look_up(&self, firm: &str, payee: &str, sender: Option<String>) -> Reply<Payee> {
         let payee = payee.into();
-        self.ask(firm, &Question::LookUp { payee }).await
+        self.ask(firm, &Question::LookUp { payee, sender }).await
     }
 
     pub async fn prefixes(&self, firm: &str) -> Reply<BTreeSet<PhonePrefix>> {
@@ -349,6 +349,7 @@ mod tests {
         let _answers = Vec::from_iter((0..count).map(|_| {
             let (asked, answer) = Asked::new(&Question::LookUp {
                 payee: "a".repeat(bytes),
+                sender: None,
             });
             assert!(outbox.try_send(asked).is_ok());
             answer

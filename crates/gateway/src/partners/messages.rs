@@ -47,8 +47,12 @@ pub enum Message<Q = Question> {
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Question {
-    /// Gets a `Payee`.
-    LookUp { payee: String },
+    /// Gets a `Payee`. `sender` is as in the next.
+    LookUp {
+        payee: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        sender: Option<String>,
+    },
     /// Gets a [`Match`], or null if nobody there has that number. `sender` is the pseudonym of the person who asks.
     Find {
         phone: String,

@@ -27,6 +27,7 @@ pub async fn rebuild(config: &Config, tell: impl FnOnce(&Lost)) -> Result<Operat
         unsaved: plan.unsaved,
     });
     books.note_lost_addresses().await?;
+    books.note_lost_reviews().await?;
     stops::decide_again(&operator.engine).await?;
     books.end_rebuild().await?;
     Ok(operator)

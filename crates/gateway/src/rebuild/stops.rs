@@ -20,7 +20,7 @@ const ASKED_AT_ONCE: usize = 1_000;
 
 pub async fn decide_again(engine: &Engine) -> Result<(), SetupError> {
     ask_for_each(engine, describe).await?;
-    ask_for_each(engine, block).await?;
+    ask_for_each(engine, restrict).await?;
     ask_for_each(engine, stop_payout).await?;
     ask_for_each(engine, hold_back).await?;
     ask_for_each(engine, end_order).await
@@ -40,27 +40,39 @@ async fn ask_for_each<R: Stored>(
     outcomes.await.map_err(|_| SetupError::RebuildUnfinished)
 }
 
-/// The database has only a customer's last name and phone number, so its profile must name those. A blocked customer whose
-/// creation was lost is created again, or it would come back without its block.
+/// The database has only a customer's last name and phone number, so its profile must name those. A customer whose creation was
+/// lost is created again if the firm had restricted it, or it would come back free.
 fn describe((former, present): (Customer, Option<Customer>)) -> Option<Request> {
-    let details = former.profile.details;
-    let (profile, since) = match present {
-        Some(it) if it.profile.details != details => (it.profile, it.changed),
-        None if former.controls.blocked => (former.profile, 0),
-        _ => return None,
+    let Customer {
+        profile, controls, ..
+    } = former;
+    let is_restricted =
+        controls.blocked || !controls.daily_limits.is_empty() || !profile.accepts_remittances;
+    let Some(present) = present else {
+        let (change, since) = (profile.into(), 0);
+        return is_restricted.then_some(Request::Change { change, since });
     };
-    let change = Profile { details, ..profile }.into();
-    Some(Request::Change { change, since })
+    let profile = Profile {
+        details: profile.details,
+        accepts_remittances: profile.accepts_remittances && present.profile.accepts_remittances,
+        ..present.profile.clone()
+    };
+    (profile != present.profile).then(|| Request::Change {
+        change: profile.into(),
+        since: present.changed,
+    })
 }
 
-fn block((former, present): (Customer, Option<Customer>)) -> Option<Request> {
-    let present = present.filter(|it| former.controls.blocked && !it.controls.blocked)?;
-    Some(Request::Change {
+/// A block that was lifted in the lost ledgers stays, since its end would let payments go that nobody has looked at again.
+fn restrict((former, present): (Customer, Option<Customer>)) -> Option<Request> {
+    let present = present?;
+    let controls = Controls {
+        blocked: former.controls.blocked || present.controls.blocked,
+        ..former.controls
+    };
+    (controls != present.controls).then_some(Request::Change {
         since: present.controls_changed,
-        change: Change::Controls(Controls {
-            blocked: true,
-            ..present.controls
-        }),
+        change: Change::Controls(controls),
     })
 }
 

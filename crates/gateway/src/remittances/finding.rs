@@ -24,16 +24,7 @@ impl Remittances {
     ) -> Reply<FoundPayees> {
         check_phone(phone)?;
         only.map(|firm| self.counterparts(firm)).transpose()?;
-        let sender = match from {
-            Some(name) => Some(
-                self.books
-                    .customer(name)
-                    .await?
-                    .ok_or(Reason::UnknownCustomer)?
-                    .id,
-            ),
-            None => None,
-        };
+        let sender = self.id_of_asker(from).await?;
         let serves = |firm: &str| self.counterparts.as_ref()?.claims.serves(firm, phone);
         let mut firms = self.partner_names();
         firms.retain(|firm| only.is_none_or(|it| it == firm) && serves(firm) != Some(false));
@@ -62,6 +53,15 @@ impl Remittances {
                 .await
         };
         sum_up(poll(firms, ask, PATIENCE, |_, found| found.is_some()).await)
+    }
+
+    /// That of the customer, if any, whose share of a partner's allowance a look-up uses.
+    pub(super) async fn id_of_asker(&self, from: Option<&str>) -> Reply<Option<String>> {
+        let Some(name) = from else {
+            return Ok(None);
+        };
+        let customer = self.books.customer(name).await?;
+        Ok(Some(customer.ok_or(Reason::UnknownCustomer)?.id))
     }
 
     /// In the order of their names.

@@ -19,7 +19,7 @@ use super::standing::Conduct;
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::http::REPLY_TIME;
-use crate::intake::grounds;
+use crate::intake::{grounds, undecided};
 use crate::ivms101::Person;
 use crate::model::Particulars;
 use crate::orders::Ordering;
@@ -30,6 +30,9 @@ pub const SILENCE: Duration = REPLY_TIME;
 /// A copy that finds it open counts from when it was decided, and waits at least this long. That time is the last ledger's,
 /// which on a resting network is seconds too early.
 const LEAST_SILENCE: Duration = Duration::from_secs(2);
+/// A network that has closed no ledger for this long is stalled, or rests. One that rests takes a cancellation well within [`LAST_CHANCE`].
+const STALLED_AFTER_MS: u64 = 3_000;
+const LAST_CHANCE: Duration = Duration::from_secs(3);
 const CANCELLING_PAUSE: Duration = Duration::from_millis(500);
 /// After this long, a paid remittance looks for its payee's description in the books, where a recall may have put it.
 const DESCRIPTION_TIME: Duration = Duration::from_secs(1);
@@ -225,7 +228,7 @@ impl Remittances {
             )
             .await?;
         if found.as_ref().and_then(open_transfer) == Some(progress) {
-            self.cancel(Cancellation {
+            self.cancel_for_a_reply(Cancellation {
                 transfer: progress.ledger_payment,
                 reason: None,
                 details: None,
@@ -264,14 +267,25 @@ impl Remittances {
         }
     }
 
-    async fn cancel(&self, cancellation: Cancellation) -> Reply<()> {
-        let own = grounds(Authority::Gateway);
-        let asked = self.intake.ask(
-            Request::Cancel(cancellation),
-            &own,
-            Instant::now() + REPLY_TIME,
-        );
-        asked.await.map(drop)
+    /// The request has waited already. If no ledger has closed meanwhile, its reply does not wait as long again.
+    async fn cancel_for_a_reply(&self, cancellation: Cancellation) -> Reply<()> {
+        let closed_ms = self.books.working.head().close_time_ms;
+        let is_stalled = now_ms().saturating_sub(closed_ms) > STALLED_AFTER_MS;
+        let patience = if is_stalled { LAST_CHANCE } else { REPLY_TIME };
+        let cancelled = timeout(patience, tokio::spawn(self.cancel(cancellation))).await;
+        (cancelled.map_err(|_| undecided())?).expect("asking does not panic")
+    }
+
+    fn cancel(&self, cancellation: Cancellation) -> impl Future<Output = Reply<()>> + use<> {
+        let (intake, own) = (self.intake.clone(), grounds(Authority::Gateway));
+        async move {
+            let asked = intake.ask(
+                Request::Cancel(cancellation),
+                &own,
+                Instant::now() + REPLY_TIME,
+            );
+            asked.await.map(drop)
+        }
     }
 
     /// A desk that is not the payee's firm hears nothing of the people.

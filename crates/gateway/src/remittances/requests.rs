@@ -95,10 +95,13 @@ impl Remittances {
         sending.await.expect("no remittance panics")
     }
 
-    pub async fn look_up(&self, firm: &str, payee: &str) -> Reply<Payee> {
+    pub async fn look_up(&self, firm: &str, payee: &str, from: Option<&str>) -> Reply<Payee> {
         check_id_or_phone(payee)?;
         self.policy.settled().await?;
-        self.counterparts(firm)?.partners.look_up(firm, payee).await
+        let sender = self.id_of_asker(from).await?;
+        let sender = sender.map(|id| self.books.keys().pseudonym(firm, &id));
+        let partners = &self.counterparts(firm)?.partners;
+        partners.look_up(firm, payee, sender).await
     }
 
     pub async fn quote(&self, request: &QuoteRequest) -> Reply<Quote> {

@@ -146,8 +146,11 @@ impl Sweeper {
         };
         let answers = Vec::from_iter(join_all(nodes.iter().map(ask)).await.into_iter().flatten());
         let is_final = answers.len() == nodes.len();
-        let is_believed =
-            is_final && nodes.len() > 1 || self.books.working.head().carried_ms.is_some();
+        let is_upgraded = self.books.working.head().carried_ms.is_some();
+        let is_believed = match is_final {
+            true => nodes.len() > 1 || is_upgraded,
+            false => is_upgraded && self.is_as_the_base_had_it(&holder.customer).await,
+        };
         let spent_by = Option::<Vec<u64>>::from_iter(answers).and_then(|it| it.into_iter().max());
         let spent_by = spent_by.filter(|_| is_believed);
         if spent_by.is_none()
@@ -158,6 +161,12 @@ impl Sweeper {
                 .send(sweep, rand::random_range(0..nodes.len()));
         }
         Heard { spent_by, is_final }
+    }
+
+    /// The old books have credited such a customer's outputs, so no node's word can take any from its balance.
+    async fn is_as_the_base_had_it(&self, customer: &Text) -> bool {
+        let found = self.books.customer_row(customer.clone()).await;
+        matches!(found, Ok((_, Some(row))) if row.changed == 0)
     }
 }
 

@@ -4,6 +4,7 @@
 //! takes the first.
 
 mod genesis;
+mod lost;
 mod older;
 
 use std::collections::BTreeMap;

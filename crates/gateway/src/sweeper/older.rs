@@ -1,7 +1,6 @@
 //! Outputs that reached an address before the books had it. Only a node's index finds them, and posting credits their sweep.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
@@ -16,7 +15,7 @@ use crate::intake::{Intake, grounds};
 use crate::orders::unrecorded;
 
 const MOST_ATTEMPTS: usize = 15;
-const CUSTOMERS_AT_ONCE: usize = 256;
+pub(super) const CUSTOMERS_AT_ONCE: usize = 256;
 const RECORDING_TIME: Duration = Duration::from_secs(30);
 
 pub struct OlderOutputs {
@@ -26,35 +25,6 @@ pub struct OlderOutputs {
 }
 
 impl OlderOutputs {
-    /// Sweeps the addresses that a rebuild took from the books, each once its customer is back.
-    pub async fn sweep_lost_addresses(self) -> Infallible {
-        let books = &self.sweeper.books;
-        let recover = |customer: Text| {
-            let it = &self;
-            async move {
-                let recovered = async {
-                    it.empty_addresses(customer.clone()).await?;
-                    Reply::Ok(books.forget_lost_addresses(&customer).await?)
-                };
-                if let Err(error) = recovered.await {
-                    tracing::warn!(%error, %customer, "cannot yet sweep an address that a restart of the network gave up");
-                }
-            }
-        };
-        loop {
-            match books.holders_of_lost_addresses().await {
-                Ok(None) => return std::future::pending().await,
-                Ok(Some(holders)) => {
-                    stream::iter(holders)
-                        .for_each_concurrent(CUSTOMERS_AT_ONCE, recover)
-                        .await
-                }
-                Err(_) => {}
-            }
-            sleep(RETRY_GAP).await;
-        }
-    }
-
     /// Returns a ledger by which all were empty. One that fails holds up no other.
     pub async fn sweep(&self, customers: Vec<Text>) -> Reply<u64> {
         let emptied = stream::iter(customers).map(|it| self.empty_addresses(it));
@@ -65,7 +35,7 @@ impl OlderOutputs {
     }
 
     /// Returns once the customer's addresses hold nothing, with a ledger by which that was so.
-    async fn empty_addresses(&self, customer: Text) -> Reply<u64> {
+    pub(super) async fn empty_addresses(&self, customer: Text) -> Reply<u64> {
         let mut ledger = 0;
         for (seed, address) in (0..).zip(self.sweeper.books.seeds().addresses(customer.as_str())) {
             let holder = Address {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use trellis_books::records::{TreasuryKind, TreasuryOrder, TreasuryState};
-use trellis_books::{Credential, Decision};
+use trellis_books::{Credential, Decision, Premise};
 
 use super::Treasury;
 use crate::error::{ErrorCode, Reply};
@@ -61,7 +61,14 @@ impl Treasury {
                 remark: remark.clone(),
                 ..order.then(state)
             };
-            order = self.orders.record_step(decided, Some(token)).await?;
+            let premises = match (order.kind, completes) {
+                (TreasuryKind::Funding, true) => self.check_reference(&order).await?,
+                _ => Vec::new(),
+            };
+            let recorded = self
+                .orders
+                .record_step_given(decided, Some(token), premises);
+            order = recorded.await?;
         }
         let is_as_asked = match order.state {
             // Its payment has been refused already.
@@ -76,5 +83,30 @@ impl Treasury {
                 .because(format!("the order is {status}, and not by this decision")));
         }
         self.answer(order.id).await
+    }
+
+    /// Release 0.2.0 took in a funding for each spelling of a bank reference. This fails if another of those pays, and otherwise
+    /// returns that none has moved on.
+    async fn check_reference(&self, funding: &TreasuryOrder) -> Reply<Vec<Premise>> {
+        use TreasuryState::*;
+        let (firm, reference) = (funding.partner.as_str(), funding.bank_reference.as_str());
+        let alike = self.books.fundings_of(firm, reference).await?;
+        let others = alike.into_iter().filter(|it| it.id != funding.id);
+        Reply::from_iter(others.map(
+            |TreasuryOrder {
+                 id, version, state, ..
+             }| match state {
+                Completed | Failed => Err(ErrorCode::AlreadyPaid.because(format!(
+                    "tre_{id} has the same bank reference, and has been paid; reject this order"
+                ))),
+                Paying { .. } => Err(ErrorCode::TryLater.because(format!(
+                    "tre_{id} has the same bank reference, and is being paid"
+                ))),
+                Placed | AwaitingIssuer | Rejected | Cancelled | Expired => {
+                    let version = Some(version);
+                    Ok(Premise::TreasuryOrder { id, version })
+                }
+            },
+        ))
     }
 }

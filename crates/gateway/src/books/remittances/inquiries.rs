@@ -27,6 +27,7 @@ const OFFER_MS: u64 = 15_000;
 const RECOUNT_AFTER: Duration = Duration::from_millis(100);
 /// As many as can be open, and as many again that are paid and not yet saved.
 const MOST_OFFERED: i64 = 2 * OPEN_PER_PARTNER as i64;
+const LAPSES_PER_MISS: i64 = 100;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub struct Inquiry {
@@ -63,6 +64,9 @@ struct Unpaid {
     all: i64,
     /// Those of them that it has just offered to pay.
     offered: i64,
+    /// Those that it offered to pay earlier. Either firm's overload or outage leaves thousands, so they use up its names, and
+    /// hardly its right to pay. Trying numbers at random ends at the misses anyway.
+    lapsed: i64,
     /// The others, by sender.
     missed: HashMap<String, i64>,
     most: i64,
@@ -72,7 +76,7 @@ impl Unpaid {
     /// A sender must leave as much of the allowance free as it has used, so one with stale numbers holds back only itself.
     fn admit(&mut self, asker: &Asker, is_customer: bool) -> Disclosure {
         let (free, is_payable) = (
-            self.most - self.all + self.offered,
+            self.most - self.all + self.offered + self.lapsed - self.lapsed / LAPSES_PER_MISS,
             asker.is_offer && is_customer,
         );
         let own = (asker.sender.as_ref()).and_then(|it| self.missed.get(it));
@@ -82,17 +86,18 @@ impl Unpaid {
         } else if !has_names && self.offered >= MOST_OFFERED {
             return Disclosure::Later;
         }
-        self.count(asker.sender.clone(), 1, is_payable.into());
+        self.count(asker.sender.clone(), 1, is_payable.into(), 0);
         match is_payable && !has_names {
             true => Disclosure::OncePaid,
             false => Disclosure::Now,
         }
     }
 
-    fn count(&mut self, sender: Option<String>, all: i64, offered: i64) {
+    fn count(&mut self, sender: Option<String>, all: i64, offered: i64, lapsed: i64) {
+        self.lapsed += lapsed;
         (self.all, self.offered) = (self.all + all, self.offered + offered);
         if let Some(sender) = sender {
-            *self.missed.entry(sender).or_default() += all - offered;
+            *self.missed.entry(sender).or_default() += all - offered - lapsed;
         }
     }
 }
@@ -223,20 +228,19 @@ async fn known(
 
 /// Outside payouts, and in them.
 async fn count_unpaid(session: &mut Session, firm: &str, most: [u32; 2]) -> Result<[Unpaid; 2]> {
-    let sql = "SELECT is_payout, CASE WHEN NOT is_offered THEN sender END, COUNT(*), COUNT(*) FILTER (WHERE is_offered) FROM (
-            SELECT is_payout, sender, is_offer = 1 AND asked_ms > $3 AS is_offered FROM inquiries
-            WHERE firm = $1 AND paid = 0 AND asked_ms / 86400000 >= $2 / 86400000 AND asked_ms > $2
-        ) AS unpaid GROUP BY 1, 2";
+    let sql = "SELECT is_payout, CASE WHEN is_offer = 0 THEN sender END, COUNT(*),
+            COUNT(*) FILTER (WHERE is_offer = 1 AND asked_ms > $3), COUNT(*) FILTER (WHERE is_offer = 1 AND asked_ms <= $3)
+        FROM inquiries WHERE firm = $1 AND paid = 0 AND asked_ms / 86400000 >= $2 / 86400000 AND asked_ms > $2 GROUP BY 1, 2";
     let since = |age_ms| now_ms().saturating_sub(age_ms).into();
-    let counts: Vec<(i64, Option<String>, i64, i64)> = session
+    let counts: Vec<(i64, Option<String>, i64, i64, i64)> = session
         .query(sql, vec![firm.into(), since(DAY_MS), since(OFFER_MS)])
         .await?;
     let mut unpaid = most.map(|most| Unpaid {
         most: most.into(),
         ..Unpaid::default()
     });
-    for (is_payout, sender, all, offered) in counts {
-        unpaid[usize::from(is_payout != 0)].count(sender, all, offered);
+    for (is_payout, sender, all, offered, lapsed) in counts {
+        unpaid[usize::from(is_payout != 0)].count(sender, all, offered, lapsed);
     }
     Ok(unpaid)
 }
@@ -297,6 +301,19 @@ mod tests {
             [Now, Now, Refused]
         );
         assert_eq!(unpaid.admit(&offer, true), Refused);
+    }
+
+    #[test]
+    fn lapsed_offers_use_up_the_names_and_only_a_hundred_times_as_many_stop_payments() {
+        let after = |lapsed| {
+            let mut unpaid = allowing(2);
+            unpaid.count(None, lapsed, 0, lapsed);
+            unpaid.admit(&offer(None, false), true)
+        };
+        assert_eq!(
+            [1, 2, 199, 200].map(after),
+            [Now, OncePaid, OncePaid, Refused]
+        );
     }
 
     #[test]

@@ -15,7 +15,7 @@ use trellis_books::Posted;
 pub use self::described::Described;
 pub use self::inquiries::{Asker, Disclosure, Inquiries, Inquiry};
 pub use self::offers::{Offered, Offers};
-pub use self::owners::{issuers_order_id, owner_of_credit, redemption_id};
+pub use self::owners::{as_banks_print, issuers_order_id, owner_of_credit, redemption_id};
 pub use self::rates::{Price, Tariff};
 pub use self::rations::{Draw, Ration, Told};
 pub use self::recalls::{Lost as Recall, Recalled, Sought, being_recalled, named_late};

@@ -2,7 +2,7 @@
 
 use borsh::BorshSerialize;
 use trellis_books::records::{ReviewState, TreasuryOrder};
-use trellis_books::{Id, Tables};
+use trellis_books::{Id, Tables, Text};
 use trellis_ledger::encode;
 
 use crate::books::Books;
@@ -10,8 +10,14 @@ use crate::books::tables::decode;
 use crate::database::Result;
 use crate::error::Reply;
 use crate::keys::Keys;
+use crate::names::words;
 
 const KEY_WORD: &str = "treasury-";
+
+/// Banks change the case of a reference, and drop its spaces, punctuation and accents.
+pub fn as_banks_print(reference: &str) -> String {
+    words(reference).concat()
+}
 
 pub fn issuers_order_id(keys: &Keys, subject: &impl BorshSerialize) -> Id {
     Id::of(keys.tag("partner's treasury order", &encode(subject)))
@@ -41,8 +47,14 @@ pub fn owner_of_credit(keys: &Keys, tables: &mut Tables, reference: Id) -> Optio
 impl Books {
     /// The idempotency key of the payment that this version of the order makes. No back end can guess it, and so none can use it first.
     pub async fn treasury_key(&self, order: &TreasuryOrder) -> Reply<String> {
-        let prefix = self.look(|rows| rows.tables.key_prefix().to_owned());
-        Ok(prefix.await? + &self.end_of_key(order))
+        let end = self.end_of_key(order);
+        let plain = self.keys().id_of_key(&end);
+        // The payment may be from before the books got their prefix.
+        let prefix = self.look(move |rows| match rows.tables.answers.get(&plain) {
+            Some(_) => String::new(),
+            None => rows.tables.key_prefix().to_owned(),
+        });
+        Ok(prefix.await? + &end)
     }
 
     pub fn is_key_of(&self, key: &str, order: &TreasuryOrder) -> bool {
@@ -67,16 +79,30 @@ impl Books {
         Ok(paying.into_iter().find(|it| self.is_key_of(key, it)))
     }
 
-    /// Those that `firm` has ordered from this issuer, with a bank reference that passes `test`.
-    pub async fn fundings_of(
-        &self,
-        firm: &str,
-        test: impl Fn(&str) -> bool,
-    ) -> Result<Vec<TreasuryOrder>> {
+    /// Those that `firm` has ordered from this issuer with that bank `reference`, in any spelling.
+    pub async fn fundings_of(&self, firm: &str, reference: &str) -> Result<Vec<TreasuryOrder>> {
+        let reference = as_banks_print(reference);
         let mut all =
             (self.treasury_orders_with("kind = 'funding' AND partner = $1", firm)).await?;
-        all.retain(|it| it.key.is_none() && test(it.bank_reference.as_str()));
+        all.retain(|it| {
+            it.key.is_none() && as_banks_print(it.bank_reference.as_str()) == reference
+        });
         Ok(all)
+    }
+
+    /// The ledger that credited it to that customer.
+    pub async fn ledger_of_remittance(
+        &self,
+        customer: &Text,
+        reference: Id,
+    ) -> Result<Option<u64>> {
+        let sql = "SELECT ledger FROM posted_entries WHERE customer = $1 AND reference = $2 AND kind = 'remittance_received'";
+        let params = vec![
+            customer.as_str().into(),
+            reference.to_string().as_str().into(),
+        ];
+        let found: Option<(i64,)> = self.database.snapshot().await?.first(sql, params).await?;
+        Ok(found.map(|(ledger,)| ledger.unsigned_abs()))
     }
 
     async fn treasury_orders_with(

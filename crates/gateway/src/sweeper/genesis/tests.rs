@@ -42,6 +42,14 @@ async fn node(
 
 /// Books with the customer `ann`, to whom the last output of the genesis gives 7.
 async fn funded(folder: &Path) -> (Network, Gateway, Arc<Books>) {
+    funded_with(folder, |ann| vec![ann]).await
+}
+
+/// The same, with a base of the `items` that are made from her row.
+async fn funded_with(
+    folder: &Path,
+    items: impl FnOnce(Carried) -> Vec<Carried>,
+) -> (Network, Gateway, Arc<Books>) {
     let output = Output {
         owner: Keys::from_seed(&NORTH.seed(0)).customer("ann").public(),
         asset: USD,
@@ -58,7 +66,7 @@ async fn funded(folder: &Path) -> (Network, Gateway, Arc<Books>) {
         },
         controls("ann", false, &[]),
     );
-    let base = Vec::from_iter(Chunk::split(1, [ann].into_iter()).map(Request::Base));
+    let base = Vec::from_iter(Chunk::split(1, items(ann).into_iter()).map(Request::Base));
     net.accept(&[model
         .writer
         .decide(&mut model.books, &asked(&base))
@@ -154,4 +162,47 @@ async fn payments_wait_for_an_output_of_the_genesis_just_until_its_sweep_is_post
         let credited = timeout(6 * REPLY_TIME, uncredited.wait_for(|it| !is_awaited(it)));
         assert!(credited.await.is_ok());
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn upgraded_books_do_not_take_one_nodes_word_about_a_customer_who_came_later() {
+    let folder = tempfile::tempdir().unwrap();
+    let money = Money {
+        asset: USD,
+        amount: 7,
+    };
+    let bob = NORTH.profile("bob");
+    let (customer, bob) = (
+        bob.id.clone(),
+        Carried::Customer(bob, controls("bob", false, &[])),
+    );
+    let items = |_| vec![bob, Carried::Balance { customer, money }];
+    let (net, _, books) = funded_with(folder.path(), items).await;
+    assert!(books.working.head().carried_ms.is_some());
+    let liar = node(Vec::new(), OutputStatus::Spent, mpsc::unbounded_channel().0).await;
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let nodes = [
+        liar,
+        Client::new(&silent.local_addr().unwrap().to_string()).unwrap(),
+    ];
+    let sweeper = Sweeper {
+        books,
+        submitter: Submitter::new(&nodes),
+    };
+    let holder = Address {
+        address: net.outputs[ANNS_OUTPUT].owner,
+        customer: NORTH.profile("ann").id,
+        seed: 0,
+        serial: 0,
+    };
+    let claim = Claim {
+        holder,
+        money,
+        number: ANNS_OUTPUT as u64,
+        total: 7,
+    };
+    assert_eq!(
+        sweeper.sweep_unless_gone(&claim, &nodes).await.spent_by,
+        None
+    );
 }

@@ -1,0 +1,67 @@
+// A new folder gets the seed of a gateway from before accounts, and not its books.
+
+import assert from "node:assert/strict";
+import { rm, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+
+import { knownBug } from "../known_bugs.js";
+import { DirectPayer } from "./direct_payer.js";
+import { Firm, http } from "./firms.js";
+import { outcome } from "./partner_firms.js";
+import { Site, eventually, sqliteFile, startNetwork, trellis } from "./processes.js";
+import { randomHex } from "./rival.js";
+import { customerSecret } from "./seeds.js";
+
+let site, network;
+before(async () => {
+  site = await Site.open();
+  network = await startNetwork(site);
+});
+after(() => site?.close());
+
+test("a gateway asks for an empty account's certificate only for the seed that `init` made", async () => {
+  const firm = new Firm(site, network, "east", sqliteFile(site, "east"));
+  await firm.configure([]);
+  await rm(join(firm.dir, "certificate.json"));
+  const complaint = () => trellis("gateway", firm.config).catch(({ stderr }) => stderr);
+  assert.match(await complaint(), /--gateway-key/);
+  await writeFile(join(firm.dir, "seed.key"), randomHex(32));
+  const said = await complaint();
+  assert.doesNotMatch(said, /--gateway-key/);
+  assert.match(said, /If an earlier gateway has used the seed/);
+});
+
+/** Before its books begin, two customers' addresses get money, and one pays the other. */
+async function firmWithAPast(name) {
+  const firm = new Firm(site, network, name, sqliteFile(site, name));
+  await firm.configure([]);
+  const [saver, spender] = ["saver", "spender"].map((id) => new DirectPayer(network.nodes[0].api, network.hash, customerSecret(firm.dir, id)));
+  for (const { address } of [saver, spender]) await network.issue(address, "1", "USD");
+  const watcher = network.nodes.find(({ name }) => name === "north-w1");
+  const { number } = await eventually("the money is there", async () => (await http(`${watcher.api}/v1/addresses/${spender.address}/outputs`)).body.outputs[0]);
+  await spender.pay(number, [[saver.owner, 30n], [spender.owner, 70n]]);
+  firm.gateways[0].start();
+  await firm.ready();
+  const pay = (key) => firm.settle("/v1/payments", { from: "spender", to: saver.address, amount: "0.30", asset: "USD" }, { key }).then(outcome);
+  return { firm, pay };
+}
+
+test("a customer who has paid before the books began gets its money back only together with a key prefix", async () => {
+  const { firm, pay } = await firmWithAPast("north");
+  async function prefixAfterImporting(id) {
+    const file = join(firm.dir, "customers.csv");
+    await writeFile(file, `id\n${id}\n`);
+    await trellis("gateway", "import", firm.config, file, "--sweep");
+    return (await firm.call("GET", "/v1/status")).key_prefix;
+  }
+  assert.equal(await prefixAfterImporting("saver"), "");
+  const prefix = await prefixAfterImporting("spender");
+  assert.deepEqual([await pay("old"), await pay(`${prefix}new`)], ["stale_key", "confirmed"]);
+});
+
+knownBug(330, test)("nor does its old key pay from new money", async () => {
+  const { firm, pay } = await firmWithAPast("south");
+  await firm.addCustomer("spender", {}, { USD: "1" });
+  assert.equal(await pay("old"), "stale_key");
+});
