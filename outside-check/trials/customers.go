@@ -121,7 +121,7 @@ func aReceiptProvesOnePayment(t *trial) {
 			forged := bytes.Clone(receipt.Body)
 			forged[i] ^= 1
 			said, err := verify(forged, "a")
-			require(err != nil || strings.HasPrefix(truth+"\n", said+"\n"), "with byte %d changed, it proves %q, and not %q", i, said, truth)
+			require(err != nil || said == truth, "with byte %d changed, it proves %q, and not %q", i, said, truth)
 		}
 	}
 }

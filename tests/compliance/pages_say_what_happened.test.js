@@ -161,8 +161,10 @@ knownBug(1045, test)("the payer's statement has the reference of another firm's 
 test("a refund that was allowed while its payee's firm is down shows on its payment's page", async (t) => {
   const { id } = await customer(north);
   await east.settle("/v1/remittances", usd("rich", id, "100", { firm: "north" }));
-  const { reference } = await north.receiver.expect("remittance.received", ({ customer }) => customer === id);
-  await north.send("POST", `/v1/remittances/${reference}/refund`, { amount: "80" }, { key: id });
+  const { reference, review: credit } = await north.receiver.expect("remittance.received", ({ customer }) => customer === id);
+  await north.receiver.expect("review.allowed", (it) => it.id === credit);
+  const { body } = await north.send("POST", `/v1/remittances/${reference}/refund`, { amount: "80" }, { key: id });
+  assert.equal(body.code, "held", body.message);
   const review = await heldFor(north, id);
   await east.gateways[0].kill();
   t.after(() => (east.gateways[0].start(), east.ready()));

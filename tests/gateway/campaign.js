@@ -13,12 +13,12 @@ import { parseArgs } from "node:util";
 import { gatherPayouts, runPayouts } from "./campaign_payouts.js";
 import { addMerchants, runSales } from "./campaign_merchants.js";
 import { gatherTokens, payByTokens } from "./campaign_tokens.js";
-import { check, summarize } from "./check.js";
+import { check, lapsedUnrefused, summarize } from "./check.js";
 import { RATES, gatherEvidence, isFinal } from "./evidence.js";
 import { startPair } from "./failover.js";
 import { Firm } from "./firms.js";
 import { injectFreezes, injectSeeds, prepareFreezes } from "./freezes.js";
-import { drawHolds, startStaff } from "./holds.js";
+import { drawHolds, spendWhileHeld, startStaff } from "./holds.js";
 import { LIES, LyingNode } from "./lying_node.js";
 import { CHEATS, LyingPartner } from "./lying_partner.js";
 import { pay, send } from "./orders.js";
@@ -200,7 +200,10 @@ async function injectSetbacks({ firms, payments }, count, random, { remittances,
     firm.receiver.mayDiffer = differsOnlyInDetails;
     await goBack();
     const lost = [...remittances, ...payments].filter((order) => !answered.has(order));
-    for (const order of lost) order.mayLoseDetails ||= order.request.firm === name;
+    for (const order of lost) {
+      order.mayLoseDetails ||= order.request.firm === name;
+      order.wasForgotten ||= order.sender === name;
+    }
     const resent = lost.filter(({ sender }) => sender === name).map(start);
     await firm.ready();
     const [people, nameless] = [new Map(firm.people), await database.query("SELECT customer FROM lost_details")];
@@ -233,6 +236,7 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
   restoring.catch(() => (backupsToCome = 0));
   const selling = runSales(world, seeded(seed + 9), () => isOver, restoring);
   const freezing = freezes ? injectFreezes(world, seeded(seed + 5), () => isOver) : [];
+  const spending = holds && spendWhileHeld(world, () => isOver);
   const reseeding = freezes && injectSeeds(world.firms, seeded(seed + 6), (1_000 * count) / perSecond);
   const paying = runPayouts(world, seeded(seed + 8), () => isOver, 1_000 + count);
   paying.catch(() => {});
@@ -247,7 +251,7 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
     if (number % 2) track(pay(world, senderOf(remittance), { from, to, amount: (number / 100).toFixed(2), asset, reference: `invoice ${number}` }, { copies, gateway }));
   }
   isOver = true;
-  const [setbacks, tries] = await Promise.all([restoring, freezing, reseeding, chaos, lying, finding]);
+  const [setbacks, tries] = await Promise.all([restoring, freezing, reseeding, chaos, lying, finding, spending]);
   await Promise.all(underWay);
   const payouts = await paying;
   const sales = await selling;
@@ -261,6 +265,10 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
     await eventually(`${firm.name} has nothing pending`, async () => isDone(await firm.call("GET", "/v1/status")), 300_000);
   }
   for (const { kind } of world.partner.thefts) lies[`partner: ${kind}`] = (lies[`partner: ${kind}`] ?? 0) + 1;
+  for (const order of remittances.filter(lapsedUnrefused)) {
+    const { status, code } = await senderOf(order).settle("/v1/remittances", order.request);
+    order.inCalm = status ?? code;
+  }
   await gatherPayouts(world, payouts, remittances);
   return { remittances, payouts, sales, tries, faults, lies, setbacks, seconds };
 }

@@ -20,6 +20,11 @@ const append = (lists, key, item) => lists.get(key)?.push(item) ?? lists.set(key
 const wentBack = ({ setbacks }, name) => setbacks.some(({ firm }) => firm === name);
 const exchanges = ({ asset, payee_asset }) => asset !== payee_asset;
 
+/** A transfer is initiated before the payee's firm hears of it, so it can lapse before that firm has refused it. The same order
+ * must then be refused under a new key, once the faults have ended. */
+export const lapsedUnrefused = ({ request, heard, mustFail }) =>
+  heard.find(isFinal)?.status === "expired" && mustFail !== undefined && (["closed", "nobody"].includes(request.to) || mustFail === "payee_changed");
+
 /** Returns a line for each broken promise. */
 export function check(evidence) {
   const violations = [];
@@ -42,6 +47,7 @@ export function check(evidence) {
     const entries = entriesOf(evidence, name, paid, refunded);
     checkWebhooks(evidence, name, paid, entries, require);
     checkBooks(evidence, name, entries, require);
+    for (const work of evidence.firms[name].open) require(false, "left open", `${name} ${work}`);
   }
   return violations;
 }
@@ -59,15 +65,15 @@ function checkThefts({ liar, ledger, unspent, accounts }, require) {
 function checkAnswers(evidence, require) {
   const { remittances, payments, ledger, firms } = evidence;
   const applied = new Map(ledger.map((payment) => [payment.id, payment]));
-  for (const { key, sender, request, heard, mustFail, mayFail } of [...remittances, ...payments]) {
+  for (const { key, sender, request, heard, mustFail, mayFail, inCalm, wasForgotten } of [...remittances, ...payments]) {
     const [answer, ...others] = heard.filter(isFinal);
-    const isSame = wentBack(evidence, sender) ? differsOnlyInDetails : isDeepStrictEqual;
+    const isSame = wentBack(evidence, sender) && wasForgotten ? differsOnlyInDetails : isDeepStrictEqual;
     require(answer !== undefined, "no final answer", key);
     if (!answer) continue;
     for (const other of others) require(isSame(other, answer), "final answers differ", `${key} in ${Object.keys(answer).filter((field) => !isDeepStrictEqual(other[field], answer[field]))}`);
     require(heard.every((other) => other.status !== "pending" || other.ledger_payment === answer.ledger_payment), "decided twice", key);
-    // A transfer is initiated before the payee's firm hears of it, so it can lapse before that firm has refused it.
-    const lapsedFirst = answer.status === "expired" && (["closed", "nobody"].includes(request.to) || mustFail === "payee_changed");
+    const lapsedFirst = lapsedUnrefused({ request, heard, mustFail });
+    require(!lapsedFirst || inCalm === mustFail, "never refused", `${key} ${inCalm}`);
     require(answer.code === mustFail || lapsedFirst || (answer.code === mayFail && !mustFail), "refused wrongly, or not refused", `${key} ${answer.code ?? answer.status}`);
     if (answer.status !== "confirmed") continue;
     const found = applied.get(answer.ledger_payment);

@@ -1,5 +1,7 @@
 // What a campaign's check reads: the ledger and the accounts from a node, and the books through their documented views.
 
+import { openWork } from "./open_work.js";
+
 /** In the order of the devnet's genesis. Both have two decimals. */
 export const ASSETS = ["USD", "KES"];
 export const RATES = { "USD/KES": "129.25", "KES/USD": "0.0077" };
@@ -57,7 +59,7 @@ export async function gatherEvidence({ network, firms, partner, payments }, { re
     const { name, customers, database, receiver: { events, faults } } = firm;
     const owners = new Map((await database.query("SELECT id, address FROM addresses")).map(({ id, address }) => [address, id]));
     const account = found.accounts.find(({ sponsor }) => sponsor === name);
-    return [name, { account, customers, owners, events: [...events.values()], faults, books: await readBooks(firm) }];
+    return [name, { account, customers, owners, events: [...events.values()], faults, open: await openWork(firm), books: await readBooks(firm) }];
   };
   const liar = { name: partner.name, address: partner.address, thefts: partner.thefts };
   return { remittances, payments, payouts, sales, tries, setbacks, liar, ...found, firms: Object.fromEntries(await Promise.all(firms.map(ofFirm))) };

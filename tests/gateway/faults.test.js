@@ -61,6 +61,8 @@ test("the check fails on a doctored record", () => {
     "refunded more than once": (copy) => refunded(copy).refunds.forEach((answer) => (answer.status = "confirmed")),
     "refunded another amount": (copy) => (refundOf(copy).effect += "0"),
     "refund not linked at both firms": (copy) => (copy.firms.north.events.find(({ type }) => type === "refund.received").data.refund_of = null),
+    "left open": (copy) => copy.firms.north.open.push("a payout"),
+    "never refused": (copy) => Object.assign(copy.remittances.find(({ mustFail }) => mustFail === "unknown_payee"), { heard: [{ status: "expired" }], inCalm: "expired" }),
     "payout paid while stopped": (copy) => copy.payouts[0].later.rows.paid++,
     "payout approved wrongly": (copy) => (copy.payouts[2].end.approved_by = "all"),
     "payout miscounted": (copy) => copy.payouts[0].rows.pop(),
@@ -81,7 +83,7 @@ for (const name of ["north", "east"]) {
     const [balance, entry] = [change("posted_balances", ""), change("posted_entries", "AND kind = 'transfer_received' AND counterparty = 'treasury'")];
     // Each is done with a sign, and undone with the other. The last keeps all totals, and the two tables, in agreement.
     const doctors = [
-      [["balance differs"], "balances now", (sign) => balance("c1", sign)],
+      [["balance differs"], "c1", (sign) => balance("c1", sign)],
       [["history differs"], "c1", (sign) => entry("c1", sign)],
       [["balance differs", "history differs"], "c1", (sign) => [balance, entry].map((row) => row("c1", sign) + row("c2", -sign)).join("")],
     ];
@@ -92,7 +94,7 @@ for (const name of ["north", "east"]) {
       const doctored = { ...evidence, firms: { ...evidence.firms, [name]: { ...evidence.firms[name], books } } };
       assert.deepEqual(rulesBroken(doctored), new Set([...rules, "reconciliation fails"]));
       assert.equal(books.reconciliation.exitCode, 1);
-      assert.ok(books.reconciliation.differences.some(({ customer, what }) => (customer ?? what) === named), JSON.stringify(books.reconciliation.differences));
+      assert.ok(books.reconciliation.differences.some(({ customer }) => customer === named), JSON.stringify(books.reconciliation.differences));
     }
     assert.equal((await firm.reconcile()).exitCode, 0);
   });

@@ -22,9 +22,10 @@ export async function injectFreezes(world, random, isOver) {
     tries.push(made);
     made.answer = await pay(world, firm, { from: SUSPECT, to: "treasury", amount: (made.units / 100).toFixed(2), asset: "KES" }, { mayFail: "frozen" });
   };
-  /** Returns the order's ledger. */
-  const order = async (firm, owner, frozen) => {
+  /** The suspect tries to pay as soon as the issuer has its answer. Returns the order's ledger. */
+  const order = async (firm, owner, frozen, spell) => {
     const ledger = await eventually("the order is confirmed", async () => (await firms[0].settle("/v1/freezes", { asset: "KES", owner, frozen })).ledger);
+    await attempt(firm, spell, frozen);
     const shown = async () => (await firm.call("GET", `/v1/customers/${SUSPECT}/balances`, undefined, { timeoutMs: 2_000 })).balances[0].frozen;
     await eventually(`${firm.name} shows the order`, async () => Boolean(await shown()) === frozen);
     return ledger;
@@ -33,9 +34,9 @@ export async function injectFreezes(world, random, isOver) {
     const firm = random.pick(firms);
     const [owner, spell] = [firm.customers.get(SUSPECT), {}];
     const racing = sleep(200 * random()).then(() => attempt(firm, spell));
-    spell.from = await order(firm, owner, true);
+    spell.from = await order(firm, owner, true, spell);
     await attempt(firm, spell, true);
-    spell.until = await order(firm, owner, false);
+    spell.until = await order(firm, owner, false, spell);
     await Promise.all([racing, attempt(firm, spell, false)]);
   }
   return tries;

@@ -9,6 +9,22 @@ import { eventually } from "./processes.js";
 
 /** Long enough for a payment that ignored its hold to reach the ledger first. */
 const THINKING_MS = 1_500;
+/** Each of this customer's credits is held and then refused, so it can never spend anything. */
+const EAGER = "eager";
+
+/** At each firm that screens, one customer is paid again and again, and tries to spend each credit at once. */
+export function spendWhileHeld(world, isOver) {
+  let units = 0;
+  const work = async (firm) => {
+    await eventually("it has the customer", () => firm.addCustomer(EAGER));
+    for (; !isOver(); await sleep(THINKING_MS)) {
+      const money = { amount: (++units / 100).toFixed(2), asset: "USD" };
+      await pay(world, firm, { from: "employer", to: EAGER, ...money });
+      await pay(world, firm, { from: EAGER, to: "treasury", ...money }, { mustFail: "insufficient_funds" });
+    }
+  };
+  return Promise.all(world.firms.filter(({ options }) => options.screens).map(work));
+}
 
 /** Of the remittances that would be paid, some are held as they leave or as they arrive, and some are refunded. */
 export function drawHolds(planned, firms, random) {
@@ -25,7 +41,7 @@ export function drawHolds(planned, firms, random) {
 export function startStaff(world, planned) {
   const { network, firms } = world;
   const byPurpose = new Map(planned.map((remittance) => [remittance.request.details.purpose, remittance]));
-  const holdOf = ({ direction, subject }) => byPurpose.get(subject?.details?.purpose)?.holds?.[direction];
+  const holdOf = ({ direction, customer, subject }) => (customer === EAGER && direction === "in" ? { allow: false } : byPurpose.get(subject?.details?.purpose)?.holds?.[direction]);
   const newest = async ({ api }) => (await (await fetch(`${api}/v1/ledgers/latest`)).json()).header.sequence;
   const tip = () => eventually("a node answers", () => Promise.any(network.nodes.map(newest)));
   const [work, seen] = [[], new Set()];

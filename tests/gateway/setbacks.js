@@ -11,7 +11,37 @@ import { sqliteFile } from "./processes.js";
 const PERSONAL = new Set(["details", "details_lost", "ivms101", "to", "counterparty", "message"]);
 
 export const withoutDetails = (body) => JSON.parse(JSON.stringify(body, (field, value) => (PERSONAL.has(field) ? undefined : value)));
-export const differsOnlyInDetails = (first, again) => isDeepStrictEqual(withoutDetails(first), withoutDetails(again));
+
+const isObject = (value) => value !== null && typeof value === "object";
+const isPhone = (value) => /^\+\d+$/.test(value);
+const isNothing = (value) => !value || (isObject(value) && Object.values(value).every(isNothing));
+const eachField = (one, other, holds) => Object.keys({ ...one, ...other }).every((field) => holds(one[field], other[field], field));
+const isPartOf = (part, whole) => isNothing(part) || (isObject(part) && isObject(whole) ? eachField(part, whole, isPartOf) : part === whole);
+const isPayeeWithoutNumber = (lost, whole) => !lost || (isPhone(whole) && !isPhone(lost));
+
+/** By field: whether `lost` is what a gateway shows in place of `whole`, once a restore has taken that. */
+const STANDS_FOR = {
+  details: isPartOf,
+  ivms101: isPartOf,
+  details_lost: (lost) => lost === true,
+  to: isPayeeWithoutNumber,
+  counterparty: isPayeeWithoutNumber,
+  // A refusal then has the general text for its code, which must be the same.
+  message: (lost) => typeof lost === "string",
+  // The rest are a review's.
+  subject: (lost) => lost === null,
+  kind: (lost) => lost === "unknown",
+  reason: (lost) => lost === "This text was lost in a restore.",
+};
+
+/** Whether the two differ only in that one has lost personal details. None may change into another. */
+export function differsOnlyInDetails(first, again, field) {
+  if (isDeepStrictEqual(first, again) || STANDS_FOR[field]?.(first, again) || STANDS_FOR[field]?.(again, first)) return true;
+  if (!isObject(first) || !isObject(again)) return false;
+  // A proposal has its firm from its request.
+  const lostRequest = first.subject === null || again.subject === null ? { firm: null } : {};
+  return eachField({ ...first, ...lostRequest }, { ...again, ...lostRequest }, differsOnlyInDetails);
+}
 
 export async function whileStopped({ gateways }, work) {
   await Promise.all(gateways.map((gateway) => gateway.kill()));

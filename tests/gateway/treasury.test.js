@@ -19,9 +19,7 @@ before(async () => {
   firm = new Firm(site, network, "north", sqliteFile(site, "north"), { remittances: `treasury_customers = ${JSON.stringify([...FLOATS, "nobody"])}`, compliance: 'approval_above = { USD = "500" }' });
   issuer = new Firm(site, network, "east", await startPostgres(site, "east-postgres"), { gateways: 2, remittances: 'reserve_customer = "reserve"\ntreasury_customers = ["reserve"]' });
   await Promise.all([firm, issuer].map((it) => it.setUp([firm, issuer])));
-  // A review's reason and request are personal details too, which a restore may lose.
-  const mayDiffer = (first, again) => (first.type.startsWith("review.") ? first.type === again.type && first.data.id === again.data.id : differsOnlyInDetails(first, again));
-  for (const it of [firm, issuer]) it.receiver.mayDiffer = mayDiffer;
+  for (const it of [firm, issuer]) it.receiver.mayDiffer = differsOnlyInDetails;
   await issuer.addCustomer("reserve", { name: "East's reserve" }, { USD: "100000" });
 });
 after(() => site?.close());
