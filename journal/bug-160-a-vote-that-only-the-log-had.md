@@ -20,4 +20,4 @@ the node cannot sign again before the liar asks.
 A node with amnesia, or below its fence, withholds nothing. There the vote did leave, and its certificate may be the last copy.
 
 **What is left.** The proof of a change of the map is a file of its own, and is never withheld. If power fails just as a node closes such a change, the same trick works until the node signs again.
-So it does after a second start, if the node has replayed over 64 ledgers and a window meanwhile, and has signed nothing. Neither has a test.
+So it does after a second start, if the node has replayed over 64 ledgers and a window meanwhile, and has signed nothing. [Bug 1171](bug-1171-a-proof-gave-a-node-amnesia.md) has since staged and mended these.

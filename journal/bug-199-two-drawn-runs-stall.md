@@ -1,4 +1,4 @@
-# Bug 199: two drawn runs make no progress (open)
+# Bug 199: two drawn runs make no progress
 
 Of 8,000 fresh seeds at `f306c259`, from 7300000 on, none broke a promise of safety, and two broke that of progress. In both, the run ends by silently cutting links for good, until the quorum is connected only by long paths.
 
@@ -7,6 +7,14 @@ Of 8,000 fresh seeds at `f306c259`, from 7300000 on, none broke a promise of saf
 | 7301773 | Five validators stand in a line. The two at its ends need each other, and were behind when the links were cut. Both accept slot 38, and each acceptance reaches only its neighbour. The three between them have closed that slot, so none asks for it, and a summary is answered only from what its receiver holds |
 | 7304269 | Eleven nodes each hear three or four others. Ledgers close, but each slot is open for 3 to 5 s, and one node's fresh payment is not confirmed in time. This looks like [bug 111](bug-111-slow-ledgers-and-failing-firms.md), and was not traced further |
 
-`laggards_that_need_each_other_catch_up_though_four_links_apart` stages the first, and is expected to fail. Its control, in which the two are linked, passes. So did a first attempt at the test, whose cuts were noticed and whose laggards were further behind.
+`laggards_that_need_each_other_catch_up_though_four_links_apart` stages the first. Its control, in which the two are linked, passes. So did a first attempt at the test, whose cuts were noticed and whose laggards were further behind.
 
-A mend would pass a laggard's summary on through nodes that are level. That changes what nodes send each other, so it was not tried just before a release.
+Seed 2606002799 at `2185c953` is of the same kind. A needed validator was one ledger behind when its links were cut. It lacked the seals of two validators that were three links away, and its neighbours had closed that ledger without them.
+`a_needed_laggard_gets_seals_from_four_links_away` stages that.
+
+**The fix.** A node that has closed the slot now asks further on, if its asker has closed nothing for a second. It sends a summary of those slots to a neighbour that the asker does not hear, and names only the authors that neither of them hears.
+That set shrinks at every step. Such a summary says that its slots are late and its sender is not, which no other does, so no message changed.
+Sending a lagging author's last statements to every partner was rejected. It brings no seals, and each dead node's last words would be sent again every two seconds.
+
+**What it costs, and what is left.** Up to two summaries a second for a stuck peer that lacks some of its links, and nothing for nodes that are merely down. A summary names only validators, so past the first relay this way does not lead through watchers.
+The slow slots of seed 7304269 are not mended.

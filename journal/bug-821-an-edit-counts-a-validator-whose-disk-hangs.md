@@ -6,8 +6,9 @@
 
 **The cause.** A linked peer counted as present until it was two windows behind, which takes an idle network 192 s.
 
-**What was tried.** For an edit, a peer must also have been heard in the last 15 s. Counting only peers that have closed the edit's ledger was rejected: some announce their tip only once in a window, so healthy ones would be called absent.
+**The fix.** No seal leaves a node whose syncs hang. So before a node checks edits, it asks each peer that has closed no ledger in the last second for its seal on the tip. One that sends none in 2.5 s is absent.
+A first attempt only demanded that a peer was heard in the last 15 s, and failed, since such a node goes on pinging. Dropping its pings too was rejected, since it would still count for up to 38 s.
 
-**What it costs, and what is left.** That excludes a node that is frozen or cut off. One whose syncs hang goes on pinging its peers, so the bug is still open. The mend left to try is for `Writes::hold` to drop every message of a node that has gone deaf, pings too.
+**What it costs, and what is left.** In a resting network an edit waits one more round trip and sync, and 2.5 s beside a hung disk or a liar that keeps its seal back. While an edit is pending the question is repeated every 10 s. A disk that hangs after its node has answered can still halt a network that comes to need it, as a crash can.
 
-**The test.** `an_edit_does_not_count_on_a_linked_validator_that_has_fallen_silent`, in `replica`.
+**The test.** `an_edit_does_not_count_on_a_validator_whose_disk_hangs`, in `sim`, with disks that have hung for 2, 10 and 45 s.

@@ -514,3 +514,32 @@ tightened to "noted as erased", which never passed: a customer's own name and nu
 
 With [the spare copy](the-spare-copy.md), a restore of the database alone loses no details. The tests of lost details must still lose them, so `SETBACKS` deletes the copy too, unless a test asks to keep it.
 So do the restores in `holds`, `decisions`, `stuck_payouts`, and two in `half_restored`. No assertion changed.
+
+So do the restores in `holds`, `decisions`, `stuck_payouts`, and the test of bug 849. No assertion changed.
+
+## The 18 that had been loosened
+
+Each was tried in its earlier form where that can still be written. These verdicts are those of the author of the changes, and nobody else has checked them yet.
+
+| Loosened in | What | Verdict |
+| --- | --- | --- |
+| `f306c259` | The oracle of quorums counts a journalled acceptance whose seal has left | **Replaced by one as strict.** A seal is an acceptance by the rules, so the old form was wrong. But its sealer had closed the ledger unseen. The oracle now demands a quorum of that node too, as the seal leaves |
+| `9ccea6a6` | The oracle of proofs excuses whatever a damaged disk had closed | **Restored,** with [bug 177](bug-177-damage-takes-a-proof.md) mended. One narrow exception is new: damage that strikes between applying a ledger and announcing it |
+| `44602262` | Drawn runs cut links down to a tree only among nodes that have started | **Restored,** with [bug 634](bug-634-a-node-three-links-away-never-serves.md) mended |
+| `89ca4ae6` | Runs stay at protocol 1 and a rollback margin of 0 | **In part.** Even seeds now have the newest protocol, unless their firms move there by motions, and a rollback margin of 1 wherever the map has room. Most named scenarios are as they were |
+| `44602262` | The guard on messages allows two to eight times as many | **Restored** for every drawn run and most scenarios: 20,000 a link, acknowledgements included. A dozen scenarios of 6,000 ledgers or more still get four for each ledger |
+| `44602262` | `liars_who_claim_to_hear_nobody…` no longer counts all messages | **Restored** in `earlier_forms_hold.rs`, and passes |
+| `44602262` | An equivocator gets three chances to be caught | **Restored, and expected to fail:** [bug 1176](bug-1176-an-equivocator-is-not-always-caught.md) |
+| `989ee0be` | A refusal costs 2 µs and not 6 | **Restored, and expected to fail:** [bug 1175](bug-1175-dear-refusals-halve-an-overloaded-network.md) |
+| `44602262`, `68d37549` | No bound on answers to 1,000 requests a second | **Restored:** under 50 in five seconds. The flooder gets none, so the old demand of at least one is not. The tests of three forgeries and of bans tested mechanisms that are gone. Nothing yet bounds a firm's own handoffs, or reads for old summaries |
+| `b9acd36a` | No node returns from a gap of 10 to 48 ledgers | **In part.** A simulated node now does, with its disk and without. No real process does |
+| `728b7313` | The runs of recorded seeds have moved | **Not restored.** Of the unexplained ones, a start among cut links (121) is now staged over 24 drawn trees. Seeds 851 and 64010195 were not replayed |
+| `c97bac8d` | The oracle of listing excuses 128 KiB of each firm | **Not restored.** The old rule is gone, since leaders list early. That a late firm is excused too is still looser than the node's rule |
+| `797d7a88` | A leader that leaves batches out is not passed over | **The mechanism is gone.** Three tests bound what such a leader costs |
+| `f37beb45` | A slot may take almost 5 s where it had 2 | **The mechanism is gone:** slots are no longer spaced by 3 s. The 5 s for a payment are unchanged |
+| `1b9f7850` | 28 tests of admission went | **Not restored.** The controller is gone, but two of its promises still have weaker tests |
+| `311379c0` | The flooder stops after 14.3 s | **Not restored** on real links. `a_peer_that_floods_gets_next_to_no_answers_until_it_has_stopped` shows in the simulator that the node reads on |
+| Before 0.2.0 | The lab allows 25 s to vote again, and not 7 | **Not restored** on real processes, whose speed no test may assume. The simulator holds the 7 s |
+| `ba9762ab`, `1973b566`, and `spent_credit_hides_no_old_disk` | Other stagings | Judged as strict, or put back, before. They were not looked at again |
+
+One more test changed with these. That of bug 146, which is expected to fail, passed on one build because its three seeds were lucky. It now tries up to twelve, with the same bound.

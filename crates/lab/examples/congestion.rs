@@ -136,6 +136,7 @@ impl Args {
             millicores: thousandths(self.cores),
             kbit_s: thousandths(self.mbit_s),
             packet_bytes: self.packet_bytes,
+            ..Hardware::default()
         });
         let flooders = nodes_of(network, &self.flood).into_iter();
         (plan.liars).extend(flooders.map(|it| (NodeId(it as u16), Conduct::Lies(Lie::Flood))));

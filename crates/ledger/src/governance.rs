@@ -212,7 +212,7 @@ impl Governance {
         self.chosen_sets.get(firm)
     }
 
-    /// The edit that ledger `sequence` enacted, with its signatures, if it changed a firm's keys. Ask at that very ledger.
+    /// The edit that ledger `sequence` enacted, with its signatures, if it changed a firm's keys. It is held until its firm's next edit.
     pub fn change_of_keys(&self, sequence: u64) -> Option<SignedEdit> {
         let stage = Stage::Enacted { ledger: sequence };
         let (firm, motion) = self.motions.iter().find(|(_, it)| it.stage == stage)?;

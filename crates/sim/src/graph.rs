@@ -66,7 +66,7 @@ impl Graph {
     }
 
     /// Adds a spare machine to the firm, for a rotation of keys. Returns its name.
-    pub(crate) fn add_spare(&mut self, firm: usize) -> String {
+    pub fn add_spare(&mut self, firm: usize) -> String {
         add_node(&mut self.map.firms[firm], "spare", Role::Watcher);
         format!("{}-spare", firm_name(firm))
     }

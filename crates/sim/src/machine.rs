@@ -32,6 +32,7 @@ pub struct Machine {
     pub joining: Option<Joining>,
     pub incarnations: u64,
     pub override_amnesia_from: Option<u64>,
+    pub fetch_history_from: u64,
     /// The newest version of the protocol that its program can run.
     pub newest_protocol: u16,
     /// The restarts of the network that its operator has installed.
@@ -123,8 +124,8 @@ pub struct Record {
     pub nonce: Option<Hash>,
     /// The last ledger that it has closed on its present disk.
     pub closed: u64,
-    /// The same, as it was before its last start.
-    pub closed_before_start: u64,
+    /// The last ledger that it had applied when damage last struck, since its last start.
+    pub applied_before_damage: u64,
     /// The last ledger that it has ever closed, and that it has ever shown to clients.
     pub ever_closed: u64,
     pub ever_served: u64,

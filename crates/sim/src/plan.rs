@@ -138,7 +138,24 @@ impl Plan {
     pub fn draw(seed: u64, graph: Option<&Graph>) -> Plan {
         let mut plan = Plan::draw_without_accounts(seed, graph);
         plan.draw_accounts();
+        if seed.is_multiple_of(2) {
+            plan.take_shipped_rules();
+        }
         plan
+    }
+
+    /// The newest protocol, unless the firms are to move there by motions, and room for a rollback where the map has that.
+    fn take_shipped_rules(&mut self) {
+        if self.amendment_gap_ms.is_none() {
+            self.charter.protocol = Charter::default().protocol;
+        }
+        let with_room = Charter {
+            rollback_margin: 1,
+            ..self.charter.clone()
+        };
+        if gate_accepts(&with_room, &Roster::new(self.genesis_map())) {
+            self.charter = with_room;
+        }
     }
 
     /// It draws from a stream of its own, and leaves the other runs just as they were.

@@ -43,12 +43,10 @@ fn replay_a_change_from_beyond_damage(world: &mut World) -> Result<(), Broken> {
 }
 
 #[test]
-#[should_panic(expected = "holds no proof")] // Expected to fail: bug 177.
 fn a_change_that_is_replayed_from_a_damaged_log_comes_with_its_proof() {
     let mut plan = Plan::calm(0, Graph::flat(5, 7));
     (plan.edit_gap_ms, plan.large_files) = (Some(2_000), true);
     let mut world = World::new(plan);
-    world.excuses_damaged_proofs = false;
     if let Err(broken) = replay_a_change_from_beyond_damage(&mut world) {
         panic!("{broken}");
     }

@@ -253,7 +253,7 @@ impl SharedStore {
     }
 
     fn last_seals(&self, sequence: u64) -> Result<Option<Place>, StorageError> {
-        if sequence > self.tip() {
+        if sequence > self.tip().max(self.last_found()) {
             Ok(None)
         } else {
             self.index.seals.get(sequence)

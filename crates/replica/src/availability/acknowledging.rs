@@ -129,7 +129,7 @@ impl Availability {
             if is_first && turn.nominated_ms.is_none() || !word.batches.is_empty() {
                 let mut to = NodeSet::EMPTY.with(turn.leader) - cx.membership.only_me();
                 if !cx.carriers().is_empty()
-                    && !to.is_subset(&(cx.recently_heard() - cx.carried_to()))
+                    && !to.is_subset(&((cx.recently_heard() & cx.neighbours()) - cx.carried_to()))
                 {
                     word.sign(cx.network, &cx.config.key);
                     to = to | cx.carriers();

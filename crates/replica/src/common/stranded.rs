@@ -4,7 +4,7 @@
 //! replay one is to seal it, which counts as an acceptance. So we sign nothing in its slot while it waits, and never
 //! replay it against what we have signed. `proof/stranded.py` has the model.
 
-use trellis_ledger::Ledger;
+use trellis_ledger::{Backed, Ledger};
 
 use crate::StorageError;
 use crate::context::View;
@@ -14,8 +14,30 @@ use crate::durable::vote_journal::VoteJournal;
 pub(crate) fn next(view: &View, journal: &VoteJournal) -> Result<Option<Ledger>, StorageError> {
     let slot = view.tip() + 1;
     let stranded = view.chain.history().stranded_ledger(slot)?;
-    Ok(stranded.filter(|Ledger { header, .. }| {
+    let stranded = stranded.filter(|Ledger { header, .. }| {
         header.parent == view.state.tip().hash()
             && (journal.closed(slot) == Some(header) || !journal.contradicts(slot, header.value))
-    }))
+    });
+    match stranded {
+        Some(ledger) if lacks_its_proof(view, &ledger)? => Ok(None),
+        stranded => Ok(stranded),
+    }
+}
+
+/// Whether it changes the map, and the damage has taken its proof. It is then fetched or agreed again, which brings one.
+fn lacks_its_proof(view: &View, ledger: &Ledger) -> Result<bool, StorageError> {
+    let (header, history, roster) = (&ledger.header, view.chain.history(), view.roster());
+    if ledger.proposal.value.outcome != Some(header.outcome()) {
+        return Ok(false);
+    }
+    let backed = Backed {
+        header,
+        sealers: roster.sealers(
+            view.network,
+            header,
+            &history.seals_at_hand(header.sequence)?,
+        ),
+        commits: &history.commits_at_hand(header.sequence)?,
+    };
+    Ok(!roster.holds_a_quorum(&backed.sealers) && backed.witnesses(view.network, roster).is_none())
 }

@@ -30,14 +30,18 @@ impl Consensus {
         }
     }
 
+    /// Whether `value` may change the map in the slot after the tip, as far as we know.
+    pub fn may_need_proof(&self, view: &View, value: &Hash) -> bool {
+        let first = self.first();
+        view.may_change_map_in(first.sequence)
+            && (first.available(value)).is_none_or(|it| it.names_its_change != Some(false))
+    }
+
     /// Whether the slot after the tip may be closed on `value`: it needs no proof of its own, or we hold one.
     pub fn can_prove(&self, view: &View, seals: &SealBook, value: Hash) -> bool {
         let first = self.first();
         let proposed = first.available(&value);
-        if !view.may_change_map_in(first.sequence)
-            || proposed.is_some_and(|it| it.names_its_change == Some(false))
-            || self.committed() == Some(value)
-        {
+        if !self.may_need_proof(view, &value) || self.committed() == Some(value) {
             return true;
         }
         let Some(inner) = proposed.and_then(|it| it.value.inner_hash()) else {

@@ -235,20 +235,31 @@ impl Consensus {
     ) -> Summary {
         let keys = |nodes: NodeSet| Vec::from_iter(nodes.iter().map(|it| view.key_of(it)));
         let (unheard, heard) = (keys(unheard), keys(heard));
+        let authors = [&unheard[..], &heard].concat();
         let of_slot = |(open, is_late): (&OpenSlot, &bool)| {
-            let mut ours = SlotSummary::new(*is_late, open.scp.progress());
-            for (place, author) in unheard.iter().chain(&heard).enumerate() {
-                for said in self.heard.statements_of(author, open.sequence) {
-                    ours.hold(place, Mark::from(&said.statement));
-                }
-                if seals.held(open.sequence, author).is_some() {
-                    ours.hold(place, Mark::Seal);
-                }
-            }
-            ours
+            let empty = SlotSummary::new(*is_late, open.scp.progress());
+            self.with_what_we_hold(empty, seals, open.sequence, &authors)
         };
         let slots = self.slots.iter().zip(late).map(of_slot).collect();
         Summary::new(self.first().sequence, &unheard, &heard, slots)
+    }
+
+    pub(super) fn with_what_we_hold(
+        &self,
+        mut ours: SlotSummary,
+        seals: &SealBook,
+        slot: u64,
+        authors: &[PublicKey],
+    ) -> SlotSummary {
+        for (place, author) in authors.iter().enumerate() {
+            for said in self.heard.statements_of(author, slot) {
+                ours.hold(place, Mark::from(&said.statement));
+            }
+            if seals.held(slot, author).is_some() {
+                ours.hold(place, Mark::Seal);
+            }
+        }
+        ours
     }
 
     /// The other half of an exchange: `asker` is late, and if we are too, it gets our summary. However many ask, only one

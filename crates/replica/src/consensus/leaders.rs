@@ -204,8 +204,11 @@ impl Consensus {
         for (turn, has_begun) in open.chain(self.expected_turns.1.iter().map(|it| (*it, false))) {
             let notice_ms = view.peers.one_way_ms(&view.key_of(turn.leader)) + interval_ms / 2;
             // When slots take longer than the pace allows for, so may our word.
-            let notice_ms =
-                notice_ms.max(self.congestion.latency_ms().saturating_sub(3 * interval_ms));
+            // No ping measures a way through relays, but a slot takes longer than that.
+            let is_relayed = self.exchange.hops() > 1
+                && !(view.neighbours() | view.membership.only_me()).contains(turn.leader);
+            let allowed_ms = if is_relayed { 0 } else { 3 * interval_ms };
+            let notice_ms = notice_ms.max(self.congestion.latency_ms().saturating_sub(allowed_ms));
             if has_begun || before < COMING_LEADERS as u64 && before * interval_ms < notice_ms {
                 turns.push(turn);
             }

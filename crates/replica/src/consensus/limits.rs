@@ -95,3 +95,8 @@ pub(super) const EXCHANGES_THAT_SPARE_THE_LINK: u32 = 6;
 
 // A laggard that is waiting is heard from before it counts as silent.
 const _: () = assert!(OVERDUE_MS < LAGGARD_SILENT_MS);
+
+/// A peer that is behind must have closed no ledger for this long, before we ask further on for what it lacks...
+pub(super) const LAGGARD_WAITS_MS: u64 = 1_000;
+/// ...and we then do so no more often than this.
+pub(super) const ASKING_FOR_OTHERS_GAP_MS: u64 = 500;

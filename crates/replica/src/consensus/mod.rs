@@ -11,6 +11,7 @@
 
 mod advice;
 mod answering;
+mod asking_for_others;
 mod attestations;
 mod audience;
 mod behind;
@@ -44,6 +45,7 @@ use trellis_quorum::NodeSet;
 use trellis_scp::{Paths, Phase};
 
 use self::advice::Advisers;
+use self::asking_for_others::AskingForOthers;
 use self::audience::FarAudience;
 use self::behind::Behind;
 use self::congestion::Congestion;
@@ -77,6 +79,7 @@ pub(crate) struct Consensus {
     placement: Placement,
     behind: Behind,
     exchange: Exchange,
+    asking_for_others: AskingForOthers,
     /// A whole slot has been decided since this time, so every voter that is well has been heard since.
     heard_since_ms: u64,
     /// When we last closed a slot that had lacked a quorum.
@@ -111,6 +114,7 @@ impl Consensus {
             placement: Placement::default(),
             behind: Behind::default(),
             exchange: Exchange::new(view),
+            asking_for_others: AskingForOthers::default(),
             heard_since_ms: 0,
             outage_ended_ms: 0,
             far_audience: FarAudience::default(),

@@ -409,8 +409,15 @@ impl Consensus {
         let is_unaccepted = |slot: &u64| {
             self.journal.is_complete_for(*slot) && self.journal.accepted_commit(*slot).is_none()
         };
-        let slots = (1..=view.tip()).rev();
-        (slots.take((MAX_LEDGERS + view.window()) as usize))
+        // We may have replayed any number of ledgers since that power cut, and signed nothing.
+        let (reach, voted) = (
+            MAX_LEDGERS + view.window(),
+            last.map_or(0, |it| it.frontier),
+        );
+        let newest = view.tip().saturating_sub(reach) + 1..=view.tip();
+        let after_last_vote =
+            voted.saturating_sub(view.window()) + 1..(voted + reach + 1).min(*newest.start());
+        (after_last_vote.chain(newest))
             .filter(|it| view.membership.is_validator() && is_unaccepted(it) && has_one(it))
             .collect()
     }

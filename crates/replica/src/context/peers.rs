@@ -179,6 +179,11 @@ impl Peers {
         })
     }
 
+    /// Those who have answered a ping that left since `since_ms`.
+    pub fn measured_since(&self, since_ms: u64) -> NodeSet {
+        self.those(|peer| peer.samples[0].is_some_and(|it| it.sent_ms >= since_ms))
+    }
+
     /// Those who have answered some ping, but none that left since `since_ms`.
     pub fn unmeasured_since(&self, since_ms: u64) -> NodeSet {
         self.those(|peer| peer.samples[0].is_some_and(|it| it.sent_ms < since_ms))

@@ -31,6 +31,8 @@ pub(crate) struct Shared {
     storage: Box<dyn Storage>,
     disk_state: DiskState,
     writes: Writes,
+    /// Whether the last turn left work that waits for a write to become durable.
+    awaits_write: bool,
     outbox: Outbox,
     rng: SeededRng,
     counters: Counters,
@@ -57,6 +59,7 @@ impl Shared {
             peers: Peers::default(),
             disk_state: DiskState::of(&*storage),
             writes: Writes::default(),
+            awaits_write: false,
             outbox: Outbox {
                 effects: Vec::new(),
                 piggyback: Piggyback::default(),
@@ -208,6 +211,7 @@ impl Shared {
     pub fn begin_turn(&mut self, now: Now) {
         self.now = now;
         self.outbox.wake_ms = now.steady_ms + IDLE_MS;
+        self.awaits_write = false;
         self.shares(now);
         self.outbox.carrying.expire(now.steady_ms);
         self.disk_state.write_ms = self.writes.latency_ms(now);
@@ -245,6 +249,10 @@ impl Shared {
 
     pub fn writes(&self) -> &Writes {
         &self.writes
+    }
+
+    pub fn wake_after_next_write(&mut self) {
+        self.awaits_write = true;
     }
 
     pub fn note_sync(&mut self, took_ms: u64) {
@@ -289,10 +297,14 @@ impl Shared {
 
     pub fn release(&mut self, now: Now) -> Result<Vec<Effect>, StorageError> {
         let (had_room, was_slow) = (self.has_room_for_ledgers(), self.writes.is_slow(now));
+        let was_durable = self.writes.durable();
         self.writes.on_written(now, self.storage.written()?);
         self.storage.publish(self.writes.published())?;
         self.chain.forget_published();
-        if !had_room && self.has_room_for_ledgers() || was_slow && !self.writes.is_slow(now) {
+        if !had_room && self.has_room_for_ledgers()
+            || was_slow && !self.writes.is_slow(now)
+            || self.awaits_write && was_durable < self.writes.durable()
+        {
             self.context().wake_at(now.steady_ms);
         }
         Ok(self.writes.release())

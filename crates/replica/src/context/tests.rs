@@ -72,7 +72,8 @@ fn a_flood_that_is_well_signed_costs_its_signer_and_not_the_relay() {
 fn nothing_live_is_relayed_to_an_asker_that_has_declined_it() {
     let (mut node, [asker, author]) = (TestNode::new(), [0, 1].map(|it| key(PEERS[it])));
     let batch = node.batch(PEERS[1], Vec::new(), &[]);
-    node.cx().carry(asker, [author].into(), true);
+    node.cx()
+        .carry(asker, [author].into(), &crate::Summary::bare(1));
     node.sent();
     let copies = |node: &mut TestNode| {
         (node.cx()).pass_on(&author, &author, 1, || Message::Batch(batch.clone()));

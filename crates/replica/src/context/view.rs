@@ -210,6 +210,11 @@ impl<'a> View<'a> {
         !silent.is_empty() && self.membership.is_blocking(&silent)
     }
 
+    /// The peers whose links have lately worked both ways.
+    pub fn neighbours(&self) -> NodeSet {
+        (self.peers).measured_since(self.now.steady_ms.saturating_sub(2 * PING_ALL_MS))
+    }
+
     /// Every peer that reaches us, even while the network rests and they send only pings.
     fn speaking(&self) -> NodeSet {
         (self.peers).spoken_since(self.now.steady_ms.saturating_sub(2 * PING_ALL_MS))

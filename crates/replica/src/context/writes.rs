@@ -80,6 +80,11 @@ impl Writes {
         self.last
     }
 
+    /// Whether the journal has yet to sync something that bears on this ledger, such as our votes in its slot.
+    pub fn hold_ledger(&self, sequence: u64) -> bool {
+        (self.in_flight.iter()).any(|it| it.holds_from.is_some_and(|first| first <= sequence))
+    }
+
     /// Takes a turn's effects, after its write has begun. `me` is our own key.
     pub fn hold(&mut self, me: &PublicKey, effects: Vec<Effect>, is_deaf: bool) {
         for effect in effects {

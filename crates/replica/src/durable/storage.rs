@@ -206,7 +206,7 @@ pub trait History: Send + Sync {
         self.commits(sequence)
     }
 
-    /// The signed edit by which a firm changed its keys in this ledger. A node that skipped the ledger does not have it.
+    /// The signed edit by which a firm changed its keys in this ledger. A node that skipped it has it once the gap is filled.
     fn change_of_keys(&self, _sequence: u64) -> Result<Option<SignedEdit>, StorageError> {
         Ok(None)
     }

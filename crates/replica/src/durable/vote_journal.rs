@@ -314,6 +314,11 @@ impl VoteJournal {
         entries.iter().filter_map(held_by).min()
     }
 
+    pub fn has_unwritten_vote_in(&self, slot: u64) -> bool {
+        (self.unwritten.iter())
+            .any(|it| matches!(it, JournalEntry::Vote(vote) if vote.envelope.slot == slot))
+    }
+
     /// The entries to write and sync now. There are none unless an effect of this turn depends on one.
     pub fn take_unwritten(&mut self) -> Vec<JournalEntry> {
         let mut entries = std::mem::take(&mut self.unwritten);

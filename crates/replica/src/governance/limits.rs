@@ -14,6 +14,14 @@ pub(super) const MAX_CHECKS: u32 = 7;
 
 /// Every node pings every peer at least three times in this long.
 pub(super) const SILENT_MS: u64 = 3 * crate::context::PING_ALL_MS;
+/// A peer that has closed a ledger within this time need not show that its disk works.
+pub(super) const LATELY_MS: u64 = 1_000;
+/// The others get this long to send a seal...
+pub(super) const CALL_MS: u64 = 2_500;
+/// ...and are asked this often, since they may have yet to close that ledger.
+pub(super) const CALL_AGAIN_MS: u64 = 500;
+/// While edits are pending, such a call begins this often.
+pub(super) const ATTENDANCE_STANDS_MS: u64 = 4 * CALL_MS;
 
 // All the checks of an edit fit in the time for which it is pending.
 const _: () = assert!(FIRST_CHECK_MS << MAX_CHECKS < trellis_ledger::trust::MAX_PENDING_MS);

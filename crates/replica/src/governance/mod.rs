@@ -1,5 +1,6 @@
 //! A node's part in trust edits: carrying them to the ledger, checking them, and endorsing those that pass.
 
+mod attendance;
 mod edit_queue;
 mod endorser;
 mod limits;
@@ -9,8 +10,8 @@ mod tests;
 
 use trellis_ledger::trust::{Change, Motion, Notice, Presence, SignedEdit, Stage, Verdict};
 use trellis_ledger::{Amendment, Hash};
-use trellis_quorum::NodeSet;
 
+use self::attendance::Attendance;
 use self::edit_queue::EditQueue;
 use self::endorser::Endorser;
 use self::limits::RESEND_WINDOWS;
@@ -24,6 +25,7 @@ pub use edit_queue::EditNotTaken;
 #[derive(Default)]
 pub(crate) struct Governance {
     queue: EditQueue,
+    attendance: Attendance,
     endorser: Endorser,
     roll_call: RollCall,
     /// When we may next tell everyone which version of the protocol we can run.
@@ -75,9 +77,9 @@ impl Governance {
             return Vec::new();
         }
         self.announce_version(cx);
-        let present = present(cx);
+        let present = self.attendance.present(cx);
         // A node that sees no quorum knows too little of who is present to judge.
-        if cx.roster().holds_a_quorum(&present) {
+        if let Some(present) = present.filter(|it| cx.roster().holds_a_quorum(it)) {
             let presence = Presence {
                 present,
                 upgraded: cx.upgraded(),
@@ -117,12 +119,4 @@ impl Governance {
         };
         governance.motions().values().map(standing).collect()
     }
-}
-
-/// The nodes that an edit may count on. Watchers count too, so that a firm can warm a node up before it makes it a
-/// validator. One whose disk has hung keeps its links, and takes minutes to fall behind an idle network, but falls silent.
-fn present(view: &View) -> NodeSet {
-    let near = (view.peers).at_least((view.tip() + 1).saturating_sub(view.windows(2)));
-    let heard = (view.peers).heard_since(view.now.steady_ms.saturating_sub(limits::SILENT_MS));
-    (near & heard) | view.membership.only_me()
 }

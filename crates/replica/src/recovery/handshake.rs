@@ -8,12 +8,12 @@
 use std::collections::BTreeMap;
 
 use trellis_ledger::{Hash, MAX_WINDOW, PublicKey, Signature};
-use trellis_quorum::{MAX_NODES, NodeSet};
+use trellis_quorum::NodeSet;
 
 use super::Recovery;
-use super::limits::{ASK_AGAIN_MS, LINKS_UP_MS, MAX_HANDSHAKE_WAIT_MS};
+use super::limits::{ASK_AGAIN_MS, FAR_ASK_MS, LINKS_UP_MS, MAX_HANDSHAKE_WAIT_MS};
 use crate::common::seal_book::SealBook;
-use crate::context::{Class, Context, Cost, View};
+use crate::context::{Context, View};
 use crate::durable::vote_journal::VoteJournal;
 use crate::{Envelope, Halt, JournalEntry, Message, Now, RecoveryResponse};
 
@@ -137,12 +137,15 @@ impl Handshake {
             .filter(|(_, it)| it.starting || it.height.is_none_or(|height| height > likely));
         let wanted = self.unheard(cx) | unsure.filter_map(|(key, _)| cx.roster().id(key)).collect();
         cx.send_to(wanted, self.request(cx, Vec::new()));
-        let unreached: Vec<PublicKey> = (wanted & cx.membership.closure)
-            .iter()
-            .map(|node| cx.key_of(node))
-            .collect();
+        let needed = wanted & cx.membership.closure;
+        // The way to those may lead through any node that is no neighbour of ours. Our own key asks for such a way.
+        let far = match !self.heard_quorum && cx.now.steady_ms >= self.began_ms + FAR_ASK_MS {
+            true => cx.roster().fbas().nodes() - cx.neighbours(),
+            false => NodeSet::EMPTY,
+        };
         let linked: Vec<PublicKey> = cx.peers.keys_at_least(0).collect();
-        if let Some(relay) = cx.rng.pick(&linked).filter(|_| !unreached.is_empty()) {
+        if let Some(relay) = cx.rng.pick(&linked).filter(|_| !needed.is_empty()) {
+            let unreached = (needed | far).iter().map(|node| cx.key_of(node)).collect();
             cx.send(relay, self.request(cx, unreached));
         }
     }
@@ -359,7 +362,7 @@ impl Recovery {
 
     /// Responds, and passes the request on to those whom the requester cannot reach.
     pub(super) fn on_request(
-        &self,
+        &mut self,
         cx: &mut Context,
         journal: &VoteJournal,
         from: PublicKey,
@@ -367,24 +370,7 @@ impl Recovery {
         nonce: Hash,
         unreached: &[PublicKey],
     ) {
-        if requester == from
-            && !unreached.is_empty()
-            && cx.charge(&from, Cost::of_passing_on(unreached.len()), Class::Errands)
-        {
-            let to = unreached
-                .iter()
-                .take(MAX_NODES)
-                .filter_map(|key| cx.roster().id(key))
-                .collect();
-            cx.send_to(
-                to,
-                Message::RecoveryRequest {
-                    requester,
-                    nonce,
-                    unreached: Vec::new(),
-                },
-            );
-        }
+        (self.relaying).on_request(cx, from, requester, nonce, unreached);
         // A watcher responds too, since the requester may be at a map under which it is a validator.
         let response = RecoveryResponse {
             responder: cx.key,
@@ -410,12 +396,7 @@ impl Recovery {
     ) -> Vec<JournalEntry> {
         let is_direct = response.responder == *from;
         if response.requester != cx.key {
-            if is_direct && cx.peers.is_linked(&response.requester) {
-                cx.send(
-                    response.requester,
-                    Message::RecoveryResponse(Box::new(response)),
-                );
-            }
+            self.relaying.on_response(cx, from, &response);
             return Vec::new();
         }
         // A response's cost covers this check, so that its height can never count while what it shows goes unread.

@@ -14,6 +14,8 @@ pub(super) const ASK_AGAIN_MS: u64 = 1_000;
 pub(super) const LINKS_UP_MS: u64 = 1_500;
 /// ...and linked peers this long to respond, since a liar never might.
 pub(super) const MAX_HANDSHAKE_WAIT_MS: u64 = 6_000;
+/// If no quorum has responded after this long, the request is passed on over any number of links.
+pub(super) const FAR_ASK_MS: u64 = 3_000;
 /// An override of amnesia spends a liar of the safety margin, so catching up gets this long before we suggest one.
 pub(super) const OVERRIDE_ADVICE_MS: u64 = 5 * OVERDUE_MS;
 /// While peers whose seals would prove the next ledger say that they have closed it, its header must have gone unproved for
@@ -171,6 +173,17 @@ pub(super) const MAX_ASKED_OF_ONE: usize = 4;
 pub(super) const LEDGER_WEIGHT: usize = 12;
 /// The size of a chunk of the genesis outputs.
 pub(super) const CHUNK_BYTES: u64 = GENESIS_CHUNK_OUTPUTS * OUTPUT_BYTES as u64;
+
+// Proving the headers of ledgers that were left out.
+
+/// One run of headers is asked for this often at most, which is 20,000 ledgers or 5 MB a second.
+pub(super) const LEFT_OUT_GAP_MS: u64 = 100;
+/// A peer gets this long to send a whole run.
+pub(super) const LEFT_OUT_RUN_MS: u64 = 5_000;
+/// We go on for this long after a peer has asked for the seal.
+pub(super) const LEFT_OUT_WANTED_MS: u64 = 600_000;
+/// How many such headers are kept once they are proved.
+pub(super) const PROVED_LEFT_OUT: usize = 1_024;
 
 // Peers are asked at least twice before we stop waiting for them.
 const _: () = assert!(ASK_AGAIN_MS < LINKS_UP_MS && LINKS_UP_MS < MAX_HANDSHAKE_WAIT_MS);

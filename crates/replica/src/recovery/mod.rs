@@ -10,6 +10,7 @@ mod catch_up;
 mod downlink;
 mod downloads;
 mod handshake;
+mod left_out;
 #[cfg(test)]
 #[path = "tests/liars_cannot_pass_for_a_thin_link.rs"]
 mod liars_cannot_pass_for_a_thin_link;
@@ -19,6 +20,7 @@ mod limits;
 mod no_peer_sets_the_pace;
 mod overriding;
 mod proof;
+mod relaying;
 mod repair;
 mod resolver;
 #[cfg(test)]
@@ -32,6 +34,8 @@ use trellis_quorum::NodeSet;
 
 use self::catch_up::CatchUp;
 use self::handshake::Handshake;
+use self::left_out::LeftOut;
+use self::relaying::Relaying;
 use self::repair::Repair;
 use self::snapshot::SnapshotSync;
 use self::sources::Sources;
@@ -48,14 +52,18 @@ pub(crate) use proof::Records;
 
 pub(crate) struct Recovery {
     handshake: Handshake,
+    relaying: Relaying,
     catch_up: CatchUp,
     snapshot: SnapshotSync,
     repair: Repair,
+    left_out: LeftOut,
     sources: Sources,
     /// Passes over those whose headers went unproved. That may be no fault of theirs, so they are still asked for all else.
     header_sources: Sources,
     /// Since when we have had amnesia, with nothing left to fetch that could end it.
     unfenced_since_ms: Option<u64>,
+    /// Since when some peer has claimed the slot after the tip, and we have held its commit certificate.
+    closed_elsewhere_ms: Option<u64>,
     /// The last ledger that seals have shown to be closed, while amnesia kept us silent.
     sealed_up_to: u64,
     /// What the operator was last told, and when that was.
@@ -66,12 +74,15 @@ impl Recovery {
     pub fn new(cx: &mut Context) -> Recovery {
         Recovery {
             handshake: Handshake::new(cx.rng.next_hash(), cx.now),
+            relaying: Relaying::default(),
             catch_up: CatchUp::default(),
             snapshot: SnapshotSync::new(cx),
             repair: Repair::new(),
+            left_out: LeftOut::default(),
             sources: Sources::default(),
             header_sources: Sources::default(),
             unfenced_since_ms: None,
+            closed_elsewhere_ms: None,
             sealed_up_to: 0,
             advice_logged: None,
         }
@@ -182,6 +193,9 @@ impl Recovery {
 
     /// `from` does not hold what we asked for, or is too busy.
     fn on_unavailable(&mut self, view: &View, from: PublicKey, request: HistoryRequest) {
+        if self.left_out.on_refused(view, from, request) {
+            return;
+        }
         if let HistoryRequest::SnapshotPart { .. } | HistoryRequest::MapChanges { .. } = request {
             self.snapshot.forget_requests_to(&from);
         } else if !self.repair.refused(&from, request) {

@@ -123,6 +123,9 @@ impl Recovery {
             return None;
         }
         if slot.is_closed_elsewhere && has_waited(slot.due_ms) {
+            // After a cut, links come up one by one, and the first peer is too few to prove anything.
+            self.closed_elsewhere_ms
+                .filter(|it| view.now.steady_ms >= it + OVERRIDE_ADVICE_MS / 2)?;
             // Anyone's claim counts, since a slot that is too early could undo a ledger. One that is too late closes nothing
             // that is not closed anyway, and we name another once we have come level.
             let furthest = view.chain.furthest_possible_slot(view.now);
@@ -197,6 +200,9 @@ impl Recovery {
         // The time counts from when we first came level. Where ledgers are quick, a follower is often a few behind.
         let level_ms = (!view.is_behind_by(FAR_WINDOWS)).then_some(view.now.steady_ms);
         self.unfenced_since_ms = self.unfenced_since_ms.or(level_ms).filter(|_| is_unfenced);
+        let since_ms = self.closed_elsewhere_ms.unwrap_or(view.now.steady_ms);
+        let is_cut_off = || view.recently_heard().is_empty();
+        self.closed_elsewhere_ms = (slot.is_closed_elsewhere && !is_cut_off()).then_some(since_ms);
 
         let (mut loss, mut fence) = (reviewed_loss(view, journal, self.is_serving(view)), None);
         if let Some(loss) = &mut loss {

@@ -13,7 +13,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use trellis_ledger::trust::Roster;
+use trellis_ledger::trust::{Restarts, Roster};
 use trellis_ledger::{Hash, Header, PublicKey, Seal};
 use trellis_quorum::NodeSet;
 
@@ -64,6 +64,30 @@ pub(super) fn convinces(
         .satisfies(me, &membership.joined_by(sealers, own))
 }
 
+/// Whether `sealers` prove `header` as the end of a restart that our operator has installed. A restart is under way only from
+/// the firms' last decision before it, but a node that is further behind may find no other proof of the ledgers up to there.
+/// The plan may as well be void, so its survivors count only if one of them is honest.
+pub(super) fn ends_a_restart(
+    view: &View,
+    journal: &VoteJournal,
+    header: &Header,
+    sealers: &NodeSet,
+) -> bool {
+    let (roster, margin) = (view.state.roster(), view.charter().safety_margin);
+    (view.config.restarts.of_map(roster.hash())).any(|(signed, _)| {
+        let widened = || Restarts::new(vec![signed.clone()]).widen(roster);
+        header.trust_map != roster.hash()
+            && signed.edit.leading_to(roster.map(), header).is_some()
+            && include_an_honest_node(view, roster, sealers)
+            && convinces(
+                view,
+                &Membership::new(widened(), margin, &view.key),
+                journal,
+                sealers,
+            )
+    })
+}
+
 impl Recovery {
     /// Whether seals by `sealers` prove a ledger to us, leaving aside what we have accepted ourselves.
     pub(super) fn is_convinced_by(
@@ -103,7 +127,9 @@ impl Recovery {
             return view.membership.is_quorum(&sealers)
                 || self.is_quorum_by_newer_set(view.roster(), &sealers);
         }
-        self.is_convinced_by(view, journal, &sealers) || self.is_backed(last.sequence)
+        self.is_convinced_by(view, journal, &sealers)
+            || self.is_backed(last.sequence)
+            || ends_a_restart(view, journal, last, &sealers)
     }
 
     /// Whether a validator that does not vote in the open slot may close it on `value`, which it has seen a quorum

@@ -83,6 +83,7 @@ impl Recovery {
         self.repair
             .resolver
             .step(cx, &mut self.sources, |piece| ask_for(&view, piece));
+        self.left_out.step(cx)?;
         Ok(is_due)
     }
 

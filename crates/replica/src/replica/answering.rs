@@ -45,8 +45,12 @@ impl Replica {
         let mut unheard = Vec::from_iter(all.iter().copied().filter(|it| it.is_unheard));
         unheard.retain(|it| it.key != cx.key && cx.roster().id(&asker).is_some());
         let keys = unheard.iter().map(|it| it.key).collect();
+        let nodes = unheard
+            .iter()
+            .filter_map(|it| cx.roster().id(&it.key))
+            .collect();
         // What we have been carrying is on its way.
-        let carried = cx.carry(asker, keys, summary.is_late);
+        let carried = cx.carry(asker, keys, summary);
         unheard.retain(|it| !carried.contains(&it.key));
         let window = cx.window_from(summary.slot);
         let is_stuck = summary.slots[0].is_late;
@@ -71,6 +75,9 @@ impl Replica {
         }
         if is_stuck {
             self.consensus.reply_in_kind(cx, self.seals.book(), asker);
+            for slot in (self.consensus).ask_further(cx, self.seals.book(), asker, summary, nodes) {
+                self.seals.collect_for_a_peer(slot);
+            }
         }
         Ok(())
     }

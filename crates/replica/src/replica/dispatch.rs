@@ -161,9 +161,12 @@ impl Replica {
                 self.on_seals(&from, &header, seal.as_slice())?;
             }
             Message::Seals { header, seals } => self.on_seals(&from, &header, &seals)?,
-            Message::WantSeals(sequence) => seals.serve(cx, from, sequence)?,
-            Message::WantSeal(sequence) => {
-                seals.serve_own(cx, consensus.journal(), from, sequence)?
+            Message::WantSeals(sequence) | Message::WantSeal(sequence) => {
+                match (recovery.left_out_header(cx, from, sequence), message) {
+                    (Some(header), _) => seals.send_own(cx, from, header),
+                    (None, Message::WantSeals(_)) => seals.serve(cx, from, sequence)?,
+                    (None, _) => seals.serve_own(cx, consensus.journal(), from, sequence)?,
+                }
             }
             Message::WantCommits(last) => seals.serve_commits(cx, from, last)?,
             Message::Commits(commits) => {
@@ -348,10 +351,11 @@ impl Replica {
         headers: Vec<Header>,
         seals: &[Seal],
     ) -> Result<(), Halt> {
-        let Some(last) = self
-            .recovery
-            .on_headers(&mut self.shared.context(), from, headers)
-        else {
+        let cx = &mut self.shared.context();
+        if self.recovery.on_left_out_headers(cx, from, &headers) {
+            return Ok(());
+        }
+        let Some(last) = self.recovery.on_headers(cx, from, headers) else {
             return Ok(());
         };
         // A node that trails hears of its peers' tips only once a second, and would find nobody to ask for the bodies.

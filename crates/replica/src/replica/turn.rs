@@ -1,6 +1,6 @@
 //! One turn: each component runs in a fixed order.
 
-use trellis_ledger::{Applied, Ledger};
+use trellis_ledger::{Applied, Hash, Ledger};
 
 use super::{Replica, check_protocol};
 use crate::availability::Decided;
@@ -176,6 +176,7 @@ impl Replica {
             &mut budget,
         )? {
             let applied = self.shared.apply_fetched(&ledger, summary)?;
+            (self.seals).keep_proof(&mut self.shared.context(), &ledger.header, None)?;
             self.append(ledger, applied, None)?;
             any = true;
         }
@@ -183,7 +184,6 @@ impl Replica {
     }
 
     fn end_replay(&mut self) -> Result<(), Halt> {
-        // These seals may be the only proof of a change of map that a later node will get from us.
         let cx = &mut self.shared.context();
         self.seals.save_on(cx, cx.state.tip())?;
         let is_level = self.recovery.finish_if_level(cx);
@@ -264,8 +264,21 @@ impl Replica {
         }
         let is_next = slot == self.consensus.open_slots().start;
         let value = is_next.then(|| self.decided_value()).flatten();
+        let value = value.filter(|value| !self.proof_awaits_journal(slot, value));
         let cx = &mut self.shared.context();
         Ok(value.and_then(|value| self.availability.decided_body(cx, &value)))
+    }
+
+    /// The proof of a change of the map has our vote, and is given to all for good. If a power cut kept it and not the
+    /// journal's entry, whoever showed us that vote would give us amnesia.
+    fn proof_awaits_journal(&mut self, slot: u64, value: &Hash) -> bool {
+        let must_wait = self.consensus.may_need_proof(&self.shared.view(), value)
+            && (self.consensus.journal().has_unwritten_vote_in(slot)
+                || self.shared.writes().hold_ledger(slot));
+        if must_wait {
+            self.shared.wake_after_next_write();
+        }
+        must_wait
     }
 
     fn restart_scp(&mut self, slot: u64) {

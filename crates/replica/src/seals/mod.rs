@@ -186,6 +186,11 @@ impl Seals {
         self.book.add_proving(sequence);
     }
 
+    /// Keeps the seals on an old ledger for a while, so that they can be passed on.
+    pub fn collect_for_a_peer(&mut self, sequence: u64) {
+        self.book.want(sequence);
+    }
+
     pub fn request_for_receipt(&mut self, cx: &mut Context, sequence: u64, roster: Arc<Roster>) {
         if cx.now.steady_ms >= self.next_receipt_request_ms {
             self.next_receipt_request_ms = cx.now.steady_ms + RECEIPT_REQUEST_GAP_MS;

@@ -84,10 +84,15 @@ impl Seals {
             let seal = Some(self.sign(cx, &header));
             cx.send(to, Message::Closed { header, seal });
         } else if let Some(header) = journal.closed(sequence).filter(|_| sequence > cx.tip()) {
-            let (seals, header) = (vec![self.sign(cx, header)], header.clone());
-            cx.send(to, Message::Seals { header, seals });
+            self.send_own(cx, to, header.clone());
         }
         Ok(())
+    }
+
+    /// `header` must be of our own chain.
+    pub fn send_own(&self, cx: &mut Context, to: PublicKey, header: Header) {
+        let seals = vec![self.sign(cx, &header)];
+        cx.send(to, Message::Seals { header, seals });
     }
 
     /// An old ledger's seals are served only once they have been recalled.

@@ -106,7 +106,8 @@ pub enum Message {
     WantSeal(u64),
     /// To a slot's first leader, whose proposal is late. It may be resting, unaware of payments that the sender holds.
     Due(u64),
-    /// `requester` has just started. The receiver responds, and passes the request on to `unreached`.
+    /// `requester` has just started. The receiver responds, and passes the request on to `unreached`. If that names
+    /// the requester too, those pass it further.
     RecoveryRequest {
         requester: PublicKey,
         nonce: Hash,

@@ -84,6 +84,11 @@ impl Summary {
         Summary::new(slot, &[], &[], Vec::new())
     }
 
+    /// Whether the sender has closed these slots, and asks for the sake of a peer that has not. It is then not late itself.
+    pub(crate) fn is_for_another(&self) -> bool {
+        !self.is_late && self.slots.first().is_some_and(|it| it.is_late)
+    }
+
     pub(crate) fn is_bare(&self) -> bool {
         self.slots.is_empty()
     }

@@ -17,8 +17,6 @@ pub const SYNC_US: u64 = 80;
 pub const APPLY_US: u64 = 3;
 /// For the API to serve one request, which holds all the payments that arrived during a turn.
 pub const REQUEST_US: u64 = 200;
-/// For the API to refuse a payment without checking it.
-pub const REFUSAL_US: u64 = 2;
 /// How long a thread takes to wake when it has a core to itself.
 pub const WAKING_US: u64 = 150;
 

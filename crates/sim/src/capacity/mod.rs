@@ -31,6 +31,8 @@ pub struct Hardware {
     /// Of the uplink, and of the downlink.
     pub kbit_s: u64,
     pub packet_bytes: u64,
+    /// What the API takes to refuse a payment without checking it.
+    pub refusal_us: u64,
 }
 
 impl Default for Hardware {
@@ -39,6 +41,7 @@ impl Default for Hardware {
             millicores: 2_000,
             kbit_s: 1_000_000,
             packet_bytes: 1_500,
+            refusal_us: 2,
         }
     }
 }

@@ -157,9 +157,10 @@ impl World {
                 &mut checked
             } += 1;
         }
+        let refusal_us = self.plan.hardware.map_or(0, |it| it.refusal_us);
         match checked + refused {
             0 => 0,
-            _ => cost::REQUEST_US + cost::checks_us(checked) + refused * cost::REFUSAL_US,
+            _ => cost::REQUEST_US + cost::checks_us(checked) + refused * refusal_us,
         }
     }
 

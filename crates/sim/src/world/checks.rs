@@ -53,7 +53,7 @@ impl World {
         let votes = recovered.journal.iter().flat_map(|it| it.votes.values());
         self.check_recovered_statements(at, votes)?;
         let record = &mut self.machines[at].record;
-        record.closed_before_start = record.closed;
+        record.applied_before_damage = 0;
         (record.closed, record.ever_closed) = (tip.sequence, record.ever_closed.max(tip.sequence));
         Ok(())
     }
@@ -189,6 +189,10 @@ impl World {
                     message: Message::Seals { header, seals },
                     ..
                 } if seals.iter().any(|seal| seal.signer == me) => {
+                    // Its log has lost that ledger, so it was never seen to close it.
+                    if header.sequence > self.height() {
+                        self.check_quorum(at, header)?;
+                    }
                     let votes = &mut self.machines[at].record.votes;
                     votes.seal(header.sequence, Value(header.value.0));
                 }
@@ -206,12 +210,9 @@ impl World {
     /// Whoever closes a ledger that changes the map and names its header has a proof of it on disk, by `proof/readers.py`.
     fn check_proof_of_change(&self, at: usize, ledger: &Ledger) -> Verdict {
         let (header, sequence) = (&ledger.header, ledger.header.sequence);
-        // Damage may have taken the proof from a log that still has the ledger.
-        let machine = &self.machines[at];
-        let is_from_damaged_log = self.excuses_damaged_proofs
-            && machine.fault_state.damaged
-            && sequence <= machine.record.closed_before_start;
-        if is_from_damaged_log || ledger.proposal.value.outcome != Some(header.outcome()) {
+        // A ledger is announced only once it is durable, and damage may strike its proof in between.
+        let is_struck_since = sequence <= self.machines[at].record.applied_before_damage;
+        if is_struck_since || ledger.proposal.value.outcome != Some(header.outcome()) {
             return Ok(());
         }
         ensure!(
@@ -285,11 +286,8 @@ impl World {
         });
     }
 
-    fn check_ledger(&mut self, at: usize, ledger: &Ledger) -> Verdict {
-        let (sequence, value) = (ledger.header.sequence, Value(ledger.header.value.0));
-        if sequence <= self.height() {
-            return self.chain.check_header(&ledger.header);
-        }
+    fn check_quorum(&self, at: usize, header: &Header) -> Verdict {
+        let (sequence, value) = (header.sequence, Value(header.value.0));
         // This node is the first, so no intertwined node has sealed the ledger: it takes their word in the slot.
         let (fbas, node) = (self.roster.fbas(), self.machines[at].node);
         let unreliable = fbas.nodes() - self.intertwined;
@@ -319,6 +317,15 @@ impl World {
             Quorum,
             "it closed ledger {sequence}, though at most {behind_it:?} had accepted it"
         );
+        Ok(())
+    }
+
+    fn check_ledger(&mut self, at: usize, ledger: &Ledger) -> Verdict {
+        let (sequence, value) = (ledger.header.sequence, Value(ledger.header.value.0));
+        if sequence <= self.height() {
+            return self.chain.check_header(&ledger.header);
+        }
+        self.check_quorum(at, &ledger.header)?;
         self.chain.extend(ledger, self.maps.state.roster())?;
         self.check_map(at, ledger)?;
         self.standstill = (self.now_ms, 0);

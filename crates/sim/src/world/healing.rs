@@ -153,11 +153,7 @@ impl World {
             if self.plan.seed.is_multiple_of(2) || validators.is_empty() {
                 self.leave_links_cut(validators);
             } else {
-                // A start reaches only two links far (bug 163), so a node that has yet to finish one keeps its links.
-                let has_started =
-                    |it: &NodeId| self.replica(it.index()).is_some_and(|it| it.is_serving());
-                let started = NodeSet::from_iter(validators.iter().filter(has_started));
-                self.leave_only_paths(started);
+                self.leave_only_paths(validators);
             }
         }
         Ok(due)

@@ -132,6 +132,7 @@ impl World {
         };
         Options {
             snapshots: self.plan.snapshots,
+            fetch_history_from: machine.fetch_history_from,
             // The same faults strike it as any file, but a backup of the disk leaves it out.
             vote_mark: Some(Arc::new(machine.disk.clone())),
             // No simulated node has an archive, so none would prune a smaller volume.

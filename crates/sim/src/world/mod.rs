@@ -52,7 +52,7 @@ use crate::plan::{Conduct, Plan};
 use crate::rng::SeededRng;
 use crate::tally::{RarePath, Tally};
 
-/// A run that sends more than this over the average link is feeding on itself. Acknowledgements are counted apart.
+/// A run that sends more than this over the average link is feeding on itself.
 const MOST_MESSAGES_PER_LINK: u64 = 20_000;
 /// A plan of many ledgers gets at least what a calm network sends for those.
 const MESSAGES_PER_LINK_AND_LEDGER: u64 = 4;
@@ -118,8 +118,6 @@ pub struct World {
     told: Option<Vec<(u64, Hash, Answer)>>,
     meter: Option<Meter>,
     fairness: Fairness,
-    /// Whether a damaged log may lose the proof of a change of the map. It is on until bug 177 is mended.
-    pub excuses_damaged_proofs: bool,
     /// Folds in the time, place and outcome of every turn.
     fingerprint: u64,
 }
@@ -182,7 +180,6 @@ impl World {
             told: None,
             meter: None,
             fairness: Default::default(),
-            excuses_damaged_proofs: true,
             chain,
             maps,
         };
@@ -273,6 +270,11 @@ impl World {
         machine.record.ever_served = 0;
     }
 
+    /// From its next start on, the machine fetches no ledger before `first` that a snapshot has let it skip.
+    pub fn leave_out_history(&mut self, machine: usize, first: u64) {
+        self.machines[machine].fetch_history_from = first;
+    }
+
     /// The whole plan: faults, healing, progress.
     pub fn run(&mut self) -> Verdict {
         let (ledgers, overdue_ms) = (
@@ -324,9 +326,7 @@ impl World {
             self.now_ms = at_ms;
             self.carry_out(event)?;
             ensure!(
-                (self.tally.messages - self.tally.acknowledgements)
-                    .max(self.tally.acknowledgements)
-                    < most_messages,
+                self.tally.messages < most_messages,
                 Survival,
                 "the nodes have sent {most_messages} messages"
             );
@@ -453,6 +453,7 @@ fn machines(
             joining: None,
             incarnations: 0,
             override_amnesia_from: None,
+            fetch_history_from: 1,
             restarts: Vec::new(),
             newest_protocol: plan.charter.protocol + u16::from(!plan.outdated.contains(node)),
             fault_state,

@@ -51,6 +51,16 @@ fn a_peer_that_floods_gets_next_to_no_answers_until_it_has_stopped() {
     assert_eq!(replies_to(LIAR, &mut world), 1_000);
 }
 
+#[test]
+fn a_peer_that_asks_a_thousand_times_a_second_gets_at_most_a_trickle_of_answers() {
+    let mut world = started();
+    flood(&mut world, 6, 1_000);
+    world.start_meter();
+    flood(&mut world, 5, 1_000);
+    let replies = replies_to(LIAR, &mut world);
+    assert!(replies < 50, "{replies} replies");
+}
+
 /// The liar sends a `request` for ten seconds, one in each `gap_ms`. Returns how many more messages node 0 then sends.
 fn answers_to(gap_ms: u64, request: impl Fn(u64, &[PublicKey]) -> Message) -> u64 {
     let [calm, asked] = [false, true].map(|asks| {

@@ -9,8 +9,12 @@ const CAPACITY: u64 = 3_000;
 const CALM_RATE: u64 = 1_000;
 
 fn assert_recovers(seed: u64, times: u64, seconds: u64) {
+    assert_recovers_on(Hardware::default(), seed, times, seconds);
+}
+
+fn assert_recovers_on(hardware: Hardware, seed: u64, times: u64, seconds: u64) {
     let outputs_for_s = 37 + times * seconds * CAPACITY / CALM_RATE;
-    let mut run = Run::seeded(seed, Hardware::default(), CALM_RATE, outputs_for_s, None);
+    let mut run = Run::seeded(seed, hardware, CALM_RATE, outputs_for_s, None);
     run.load.declares_retries = true;
     run.world.demand_that_room_is_used();
     run.world.demand_fair_service(&run.honest);
@@ -50,4 +54,14 @@ fn three_times_the_capacity_costs_no_speed_and_new_payments_are_prompt_five_seco
 #[test]
 fn ten_times_the_capacity_costs_no_speed_and_new_payments_are_prompt_five_seconds_later() {
     assert_recovers(1, 10, 4);
+}
+
+#[test]
+#[should_panic(expected = " a second")] // Expected to fail: bug 1175.
+fn nor_does_it_if_a_refusal_costs_as_much_as_checking_a_signature() {
+    let hardware = Hardware {
+        refusal_us: 6,
+        ..Hardware::default()
+    };
+    assert_recovers_on(hardware, 1, 10, 4);
 }

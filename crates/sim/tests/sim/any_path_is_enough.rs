@@ -7,7 +7,9 @@ use trellis_sim::liars::Lie;
 use trellis_sim::network::Network;
 use trellis_sim::{Aftermath, Fault, Graph, Load, Plan, SeededRng, Topic, World};
 
-use crate::stage::{Scene, WINDOW, crash, far_apart, never_resting, play, slow_disks, with_liars};
+use crate::stage::{
+    Scene, WINDOW, crash, far_apart, never_resting, nodes, only_links, play, slow_disks, with_liars,
+};
 
 fn small() -> Graph {
     let network = Network::parse(include_str!("../../../../networks/small.toml")).unwrap();
@@ -170,9 +172,43 @@ fn a_node_starts_though_one_that_it_needs_is_two_links_away() {
 }
 
 #[test]
-#[should_panic(expected = "it does not serve")] // Expected to fail: bug 163.
 fn a_node_starts_though_one_that_it_needs_is_three_links_away() {
     assert_serves_at_the_end_of_a_line(4);
+}
+
+#[test]
+fn nodes_start_over_drawn_paths_where_every_node_is_needed() {
+    for seed in 0..24 {
+        play(Plan::calm(seed, Graph::flat(7, 7)), |world| {
+            world.leave_only_paths(nodes(0..7));
+            world.restart(0..[1, 7][seed as usize % 2], Aftermath::Synced);
+            let serves = |world: &World, at| world.replica(at).is_some_and(|it| it.is_serving());
+            world.wait_for("their start", |it| (0..7).all(|at| serves(it, at)))
+        });
+    }
+}
+
+/// The node at the end of the line misses the close of a ledger, and its neighbours never got the seals that it needs.
+#[test]
+fn a_needed_laggard_gets_seals_from_four_links_away() {
+    for seed in 0..4 {
+        play(
+            never_resting(Plan::calm(seed, Graph::flat(5, 5))),
+            |world| {
+                let slot = world.height() + 2 * WINDOW;
+                let deaf = [(vec![0], Topic::Decision(slot)), (vec![1, 2], Topic::Seals)];
+                let deaf = deaf.map(|(machines, to)| world.begin(Fault::Deaf { machines, to }));
+                world.wait_for("the ledger", |it| it.height() >= slot)?;
+                world.run_for(1_000)?;
+                world.restart(1..5, Aftermath::Synced);
+                world.run_for(10_000)?;
+                world.begin(only_links(world, &[(1, &[0, 2]), (3, &[2, 4])]));
+                world.run_for(1_000)?;
+                deaf.into_iter().for_each(|it| world.end(it));
+                world.wait_for("its next ledgers", |it| it.tip_of(0) > Some(slot + WINDOW))
+            },
+        );
+    }
 }
 
 /// Validators 4 and 6 need each other, and fall behind together. Then only neighbours in the `line` hear each other.
@@ -215,7 +251,6 @@ fn laggards_that_need_each_other_catch_up_if_they_are_linked() {
 }
 
 #[test]
-#[should_panic(expected = "they stay behind")] // Expected to fail: bug 199.
 fn laggards_that_need_each_other_catch_up_though_four_links_apart() {
     assert_laggards_catch_up_along([4, 3, 0, 1, 6]);
 }

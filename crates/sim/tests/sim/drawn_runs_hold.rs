@@ -91,3 +91,12 @@ fn a_seed_gives_the_same_run_on_any_thread_and_another_seed_does_not() {
         Campaign::run(1..2, None, 1, false).digest
     );
 }
+
+#[test]
+fn many_plans_have_the_shipped_protocol_and_rollback_margin() {
+    let charters = (0..500).map(|seed| Plan::draw(seed, None).charter);
+    let shipped = charters
+        .filter(|it| (it.protocol, it.rollback_margin) == (trellis_ledger::NEWEST_PROTOCOL, 1));
+    let count = shipped.count();
+    assert!(count >= 25, "only {count} do");
+}

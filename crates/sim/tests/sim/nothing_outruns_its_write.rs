@@ -117,6 +117,70 @@ fn unjournaled(world: &World, slot: u64, certificate: &Certificate) -> Option<En
 /// node that is shown a vote which it does not remember takes its disk for an old one, and stops voting.
 #[test]
 fn a_liar_cannot_give_a_node_amnesia_with_a_vote_that_only_its_log_has() {
+    show_it_the_votes_that_only_its_log_has(|_, down| Ok(down));
+}
+
+/// It hears no response to its handshake, and so signs nothing while it follows.
+#[test]
+fn nor_can_it_after_a_long_replay_and_a_second_start() {
+    show_it_the_votes_that_only_its_log_has(|world, down| {
+        let (machines, to) = (vec![0], trellis_sim::Topic::RecoveryResponses);
+        let deaf = world.begin(trellis_sim::Fault::Deaf { machines, to });
+        let away = world.begin(crash([0], Aftermath::Synced));
+        world.end(down);
+        world.close_ledgers(10 * WINDOW)?;
+        let goal = Some(world.height());
+        world.end(away);
+        world.wait_for("its replay", |it| it.tip_of(0) >= goal)?;
+        let down = world.begin(crash([1, 2], Aftermath::Synced));
+        world.restart([0], Aftermath::Synced);
+        world.end(deaf);
+        Ok(down)
+    });
+}
+
+/// That proof is given to whoever asks.
+#[test]
+fn the_proof_of_a_change_has_no_vote_that_the_journal_lacks() {
+    let mut staged = 0;
+    for seed in 0..10 {
+        let mut plan = Plan::calm(seed, Graph::flat(3, 4));
+        plan.edit_gap_ms = Some(1_000);
+        play(plan, |world| {
+            let slow = world.begin(slow_disks([0], 200, 1_000));
+            let tip = |world: &World| world.replica(0).unwrap().state().tip().clone();
+            let map = tip(world).trust_map;
+            world.wait_for("a change", |it| tip(it).trust_map != map)?;
+            world.run_for(100 * seed)?;
+            world.restart([0], Aftermath::Synced);
+            world.end(slow);
+            world.wait_for("its start", |it| it.replica(0).is_some())?;
+            let last = world.replica(0).unwrap().last_vote().unwrap().clone();
+            for change in world.map_changes() {
+                let commits = world.history(0).unwrap().commits(change).unwrap();
+                let votes = commits.iter().flat_map(|it| &it.votes);
+                for vote in votes.filter(|it| it.signer == last.node) {
+                    let journaled = (last.position().frontier, last.serial);
+                    assert!(
+                        (change + u64::from(vote.lead), vote.serial) <= journaled,
+                        "seed {seed}"
+                    );
+                    staged += 1;
+                }
+            }
+            Ok(())
+        });
+    }
+    assert!(staged >= 3, "only {staged} proofs had a vote of its own");
+}
+
+/// `meanwhile` gets the fault that keeps two peers down, and returns the one that does so afterward.
+fn show_it_the_votes_that_only_its_log_has(
+    meanwhile: impl Fn(
+        &mut World,
+        trellis_sim::FaultId,
+    ) -> Result<trellis_sim::FaultId, trellis_sim::Broken>,
+) {
     const LIAR: usize = 3;
     let mut staged = 0;
     for seed in 0..10 {
@@ -134,6 +198,7 @@ fn a_liar_cannot_give_a_node_amnesia_with_a_vote_that_only_its_log_has() {
                 certificate.is_some_and(|it| unjournaled(world, slot, &it).is_some())
             }));
 
+            let cut = meanwhile(world, cut)?;
             world.run_for(2_000)?;
             world.overhear();
             let request = ask_for_everything(first, &[]);

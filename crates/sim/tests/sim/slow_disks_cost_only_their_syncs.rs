@@ -52,7 +52,11 @@ fn payments_take_under_five_seconds_while_every_sync_takes_200_ms() {
 #[test]
 #[should_panic(expected = "p99")] // Expected to fail: bug 146.
 fn payments_take_under_four_seconds_while_one_sync_in_200_takes_two() {
-    holds(2_000, 5, 4_000);
+    // Three seeds can all be lucky.
+    for seed in 0..12 {
+        let wait_ms = p99_ms(seed, |all| slow_disks(0..all, 2_000, 5));
+        assert!(wait_ms <= 4_000, "p99: {wait_ms} ms");
+    }
 }
 
 fn is_slow(world: &World, machine: usize) -> bool {

@@ -1,6 +1,7 @@
 //! The replica's side of a store: appending, syncing and reading outputs.
 
 mod repair;
+mod skipped_edits;
 mod skipping;
 mod unsynced;
 mod writes;

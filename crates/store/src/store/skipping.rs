@@ -110,6 +110,7 @@ impl Store {
     }
 
     pub(super) fn write_skipped(&mut self, ledgers: &[Ledger]) -> Result<(), StorageError> {
+        self.keep_changes_of_keys_in(ledgers)?;
         self.write_earlier(ledgers)?;
         for ledger in ledgers {
             self.shared.gaps.lock().fill(&ledger.header);

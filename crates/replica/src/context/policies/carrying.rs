@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use trellis_ledger::PublicKey;
 use trellis_quorum::NodeSet;
 
-use crate::Message;
 use crate::context::limits::{CARRYING_NOTICE_MS, SUMMARY_STANDS_MS};
 use crate::context::{Class, Context, Cost};
+use crate::{Message, Summary};
 
 #[derive(Default)]
 pub(in crate::context) struct Carrying {
@@ -33,18 +33,25 @@ impl Carrying {
 
 impl Context<'_> {
     /// Carries the words of `unheard` to `asker`, in the place of those that it named before. Returns those earlier ones.
+    /// Those that it names for another's sake come on top of them.
     pub fn carry(
         &mut self,
         asker: PublicKey,
-        unheard: BTreeSet<PublicKey>,
-        is_late: bool,
+        mut unheard: BTreeSet<PublicKey>,
+        summary: &Summary,
     ) -> BTreeSet<PublicKey> {
+        let is_late = summary.is_late;
         let authors = NodeSet::from_iter(unheard.iter().filter_map(|it| self.roster().id(it)));
         let authors = authors & self.peers.linked();
         if self.charge(&asker, Cost::of_passing_on(authors.len()), Class::Errands) {
             let notice = Message::Carrying { to: asker, is_late };
             let wait_ms = CARRYING_NOTICE_MS * u64::from(!is_late);
             self.piggyback_to(authors, notice, wait_ms);
+        }
+        if summary.is_for_another()
+            && let Some((_, own)) = self.outbox.carrying.askers.get(&asker)
+        {
+            unheard.extend(own);
         }
         let standing = (self.now.steady_ms + SUMMARY_STANDS_MS, unheard);
         let before = self.outbox.carrying.askers.insert(asker, standing);

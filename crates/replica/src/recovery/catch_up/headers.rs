@@ -53,9 +53,7 @@ impl Recovery {
         slot: SlotProgress,
         is_left_behind: bool,
     ) -> Vec<SealsWanted> {
-        if (self.catch_up.unproved.as_ref()).is_some_and(|run| !run.headers.is_empty()) {
-            self.catch_up.first_run_ms.get_or_insert(cx.now.steady_ms);
-        }
+        self.time_unproved_headers(cx);
         let wanted = self.expire_run(cx);
         if self.catch_up.unproved.is_none()
             && (self.is_trailing() || self.needs_headers(cx, slot, is_left_behind))
@@ -72,6 +70,22 @@ impl Recovery {
         }
         let part = self.provable_part(cx, records).map(SealsWanted);
         part.into_iter().chain(wanted).collect()
+    }
+
+    /// A liar's headers may never be proved, and nobody's are during a cut. Neither shows that no proof exists.
+    fn time_unproved_headers(&mut self, view: &View) {
+        let catch_up = &mut self.catch_up;
+        let run = (catch_up.unproved.as_ref()).filter(|run| !run.headers.is_empty());
+        let sender = run.and_then(|run| view.roster().id(&run.peer));
+        let senders = catch_up.header_senders | sender.into_iter().collect();
+        catch_up.header_senders = senders;
+        if senders.is_empty() || view.hears_no_slice() {
+            catch_up.first_run_ms = None;
+        } else if !view.could_all_lie(senders)
+            || view.could_all_lie(view.peers.at_least(view.tip() + 1) - senders)
+        {
+            catch_up.first_run_ms.get_or_insert(view.now.steady_ms);
+        }
     }
 
     /// A run has a time in which to be proved, and more for as long as it serves for lockstep.

@@ -188,6 +188,8 @@ pub(in crate::recovery) fn send_later_edits(
     let mut edits = BTreeMap::new();
     for sequence in later_changes_of_keys(cx, &peer, tip) {
         let signed = cx.chain.change_of_keys(sequence)?;
+        // We may have left that ledger out, but a snapshot has each firm's latest edit.
+        let signed = signed.or_else(|| cx.state.governance().change_of_keys(sequence));
         edits.extend(signed.map(|signed| (sequence, signed)));
     }
     if !edits.is_empty() {

@@ -16,6 +16,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Header, Ledger, PublicKey};
+use trellis_quorum::NodeSet;
 
 use self::backing::Backing;
 use self::later_keys::{LaterKeys, LinkedAhead};
@@ -66,7 +67,9 @@ pub(super) struct CatchUp {
     /// Since when some peer has claimed to be past our tip.
     behind_since_ms: Option<u64>,
     unproved: Option<UnprovedRun>,
-    /// Since when we have had headers that follow from our tip, in one run or another.
+    /// Those who have sent us headers that follow from our tip.
+    header_senders: NodeSet,
+    /// Since when we have had such headers from an honest peer, in one run or another, and have not been cut off.
     first_run_ms: Option<u64>,
     /// The peers that were asked for headers and have sent none since. A late answer is as good as any.
     owing_headers: BTreeSet<PublicKey>,
@@ -144,7 +147,7 @@ impl Recovery {
     pub fn on_ledger(&mut self, tip: &Header) {
         let catch_up = &mut self.catch_up;
         catch_up.behind_since_ms = None;
-        catch_up.first_run_ms = None;
+        (catch_up.header_senders, catch_up.first_run_ms) = (NodeSet::EMPTY, None);
         catch_up.replaying_since_ms = None;
         catch_up.step_back = 0;
         catch_up.proved.pop_front_if(|header| header == tip);

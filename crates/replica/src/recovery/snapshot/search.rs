@@ -15,7 +15,7 @@ use crate::chain::Membership;
 use crate::context::{Context, View};
 use crate::durable::vote_journal::VoteJournal;
 use crate::recovery::limits::{FAR_WINDOWS, SNAPSHOT_ASK_MS, SNAPSHOT_STALL_MS};
-use crate::recovery::proof::convinces;
+use crate::recovery::proof::{convinces, ends_a_restart};
 use crate::wire::history::MAX_MAP_CHANGES;
 use crate::wire::message::MAX_OFFERED_SNAPSHOTS;
 use crate::{Effect, Halt, HistoryRequest, Message, Now};
@@ -179,7 +179,8 @@ impl Search {
             commits,
         };
         let is_trusted = |nodes: &NodeSet| convinces(cx, membership, journal, nodes);
-        let is_sealed = is_trusted(&backed.sealers);
+        let is_sealed = is_trusted(&backed.sealers)
+            || self.later_map.is_none() && ends_a_restart(cx, journal, header, &backed.sealers);
         let is_proved = is_sealed || backed.is_proved(cx.network, roster, is_trusted);
         let Some(map) = edit.leading_to(roster.map(), header).filter(|_| is_proved) else {
             return Ok(false);

@@ -5,6 +5,7 @@
 
 mod every_node_must_opt_in;
 mod last_slots_outlast_the_halt;
+mod latecomers_cross_one;
 mod liars_cannot_fork_one;
 mod on_other_networks;
 mod survivors_go_on;
