@@ -543,3 +543,6 @@ Each was tried in its earlier form where that can still be written. These verdic
 | `ba9762ab`, `1973b566`, and `spent_credit_hides_no_old_disk` | Other stagings | Judged as strict, or put back, before. They were not looked at again |
 
 One more test changed with these. That of bug 146, which is expected to fail, passed on one build because its three seeds were lucky. It now tries up to twelve, with the same bound.
+
+With [bug 633](bug-633-a-needed-node-without-its-disk-halts-the-network.md), six of seven no longer need an override. So `a_liar_that_claims_to_be_ahead_does_not_keep_a_needed_node_from_naming_its_override` has a rollback margin of 3, which leaves no room,
+and the same assertion. The oracle of consistency no longer holds a node that votes again to what it has lost. A new one demands that the margins are whole without all who did so.

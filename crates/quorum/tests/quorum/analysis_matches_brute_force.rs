@@ -224,3 +224,41 @@ fn running_out_of_time_is_never_taken_for_safety() {
         Err(OutOfTime)
     );
 }
+
+#[test]
+fn where_there_is_room_for_suspects_any_two_quorums_share_a_node_that_votes_once() {
+    let mut with_room = 0;
+    for seed in 0..NETWORKS {
+        let mut draw = Draw::new(seed);
+        let (fbas, firm_of) = draw.firms(7);
+        let (parties, suspects, liars) = (
+            Parties::new(firm_of),
+            draw.subset(7, 0.2),
+            seed as usize % 2,
+        );
+        if analysis::has_room_for(&fbas, &parties, &suspects, liars, &|| true) != Ok(true) {
+            continue;
+        }
+        with_room += u64::from(!suspects.is_empty());
+        let all = BruteForce::new(&fbas, &parties);
+        for (_, lying) in all.unions.iter().filter(|(size, _)| *size <= liars) {
+            let twice = lying | bits(&suspects);
+            // A side holds only nodes that vote once, and satisfies all of those and some node, which may vote twice.
+            let is_side = |side: &usize| {
+                all.satisfied[side | twice] != 0 && all.satisfied[side | twice] & side == *side
+            };
+            let sides = Vec::from_iter(
+                non_empty_subsets(all.all & !twice)
+                    .chain([0])
+                    .filter(is_side),
+            );
+            assert!(
+                sides
+                    .iter()
+                    .all(|one| sides.iter().all(|other| one & other != 0)),
+                "seed {seed}"
+            );
+        }
+    }
+    assert!(with_room >= 50, "only {with_room} networks had room");
+}

@@ -5,7 +5,7 @@
 //! Reads wait until we have applied as far. We sign only in the window after our tip, so whatever we have forgotten is at
 //! most a window past the height: that is the *fence*. A liar who inflates its own height is simply not in that quorum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{Hash, MAX_WINDOW, PublicKey, Signature};
 use trellis_quorum::NodeSet;
@@ -109,10 +109,33 @@ impl Handshake {
 
     /// Whether we have come as far as so many responders that our own word would complete a quorum.
     pub fn lacks_only_us(&self, view: &View) -> bool {
-        let is_reached = |it: &Response| it.height.is_some_and(|height| height <= view.tip());
+        let reached = self.responders_up_to(view, view.tip());
+        (view.membership).is_quorum(&(reached | view.membership.only_me()))
+    }
+
+    /// The validators that say they have come no further than `height`.
+    pub fn responders_up_to(&self, view: &View, height: u64) -> NodeSet {
+        let is_reached = |it: &Response| it.height.is_some_and(|theirs| theirs <= height);
         let reached = self.responses.iter().filter(|(_, it)| is_reached(it));
-        let reached = reached.filter_map(|(key, _)| view.roster().validator(key));
-        (view.membership).is_quorum(&(NodeSet::from_iter(reached) | view.membership.only_me()))
+        reached
+            .filter_map(|(key, _)| view.roster().validator(key))
+            .collect()
+    }
+
+    pub fn responders_without_a_height(&self, view: &View) -> NodeSet {
+        let unsure = self.responses.iter().filter(|(_, it)| it.height.is_none());
+        unsure
+            .filter_map(|(key, _)| view.roster().validator(key))
+            .collect()
+    }
+
+    pub fn heights(&self) -> BTreeSet<u64> {
+        self.responses.values().filter_map(|it| it.height).collect()
+    }
+
+    /// Whether every peer has had its time to respond.
+    pub fn has_waited(&self, now: Now) -> bool {
+        now.steady_ms >= self.began_ms + MAX_HANDSHAKE_WAIT_MS
     }
 
     /// The other validators that have not responded.
@@ -293,7 +316,7 @@ impl Recovery {
     /// Whether a quorum lacks only the responses of `sealers`, who have closed a slot and may since have left for good.
     /// We may then vote in that slot: it is decided, and nodes that need us could not get past it otherwise.
     pub(super) fn has_heard_all_but(&self, view: &View, sealers: NodeSet) -> bool {
-        let has_waited = view.now.steady_ms >= self.handshake.began_ms + MAX_HANDSHAKE_WAIT_MS;
+        let has_waited = self.handshake.has_waited(view.now);
         let (Some(me), true) = (view.membership.me, has_waited && !sealers.is_empty()) else {
             return false;
         };
@@ -311,7 +334,7 @@ impl Recovery {
             let node = view.roster().validator(key)?;
             (response.height.is_some() || acceptors.contains(node)).then_some(node)
         });
-        view.now.steady_ms >= self.handshake.began_ms + MAX_HANDSHAKE_WAIT_MS
+        self.handshake.has_waited(view.now)
             && (view.membership).is_quorum(&(NodeSet::from_iter(heard) | view.membership.only_me()))
     }
 
@@ -333,7 +356,7 @@ impl Recovery {
         if cx.is_due(handshake.asked_ms + ASK_AGAIN_MS) {
             handshake.ask_again(cx);
         }
-        let Some(height) = handshake.height(cx, journal) else {
+        let Some(height) = handshake.height(cx, journal).or(self.voting_again.height) else {
             return Ok(None);
         };
         handshake.heard_quorum = true;

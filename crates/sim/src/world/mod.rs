@@ -22,6 +22,7 @@ mod power_cuts;
 mod signing;
 mod timing;
 mod turn;
+mod voting_again;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -118,6 +119,8 @@ pub struct World {
     told: Option<Vec<(u64, Hash, Answer)>>,
     meter: Option<Meter>,
     fairness: Fairness,
+    /// By slot, the nodes that have voted there in spite of amnesia, and with no override.
+    voted_again: BTreeMap<u64, NodeSet>,
     /// Folds in the time, place and outcome of every turn.
     fingerprint: u64,
 }
@@ -163,6 +166,7 @@ impl World {
                 runs: 1,
                 ..Tally::default()
             },
+            voted_again: BTreeMap::new(),
             fingerprint: 0,
             capacity: plan.hardware.map(|it| Capacity::new(it, machines.len())),
             traffic: AccountTraffic::new(plan.seed),
