@@ -40,7 +40,7 @@ impl Relaying {
         let named = NodeSet::from_iter(named.filter_map(|key| roster.id(key)));
         let asking_far = named & roster.id(&requester).into_iter().collect();
         let passed_to = (named & cx.peers.linked()) - asking_far;
-        if passed_to.is_empty() || requester != from && roster.id(&requester).is_none() {
+        if passed_to.is_empty() || requester != from && asking_far.is_empty() {
             return;
         }
         (self.0).retain(|_, it| now_ms < it.at_ms + MAX_HANDSHAKE_WAIT_MS);
