@@ -20,7 +20,9 @@ impl World {
             state.rulebook().charter.double_voters(),
         );
         let last_open = state.last_open_slot();
-        let slots = (tip + 1..=last_open).filter(|it| replica.vote_in(*it).is_some());
+        let votes = &self.machines[at].record.votes;
+        let slots = (tip + 1..=last_open)
+            .filter(|it| replica.vote_in(*it).is_some() && votes.has_forgotten_in(*it));
         let changes = self
             .map_changes()
             .into_iter()
