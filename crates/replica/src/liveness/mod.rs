@@ -280,7 +280,8 @@ impl Liveness {
                 && (signs.has_clients || cx.state.tip().close_time_ms <= since_wall_ms));
         let is_relayed = !is_hearsay && !blocks(cx, silent - signs.heard_through_relays)
             || !blocks(cx, silent - signs.relayed_both_ways)
-            || self.reach == Reach::Relayed && overdue_ms < OVERDUE_MS;
+            // A way around may be so long that every slot is overdue.
+            || self.reach == Reach::Relayed && overdue_ms < OVERDUE_MS.max(signs.interval_ms * 3 / 2);
         let reach = match self.reach {
             Reach::CutOff { .. } if is_cut_off && !is_relayed => self.reach,
             _ if is_cut_off && !is_relayed => Reach::CutOff {

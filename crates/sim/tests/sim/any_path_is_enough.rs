@@ -254,3 +254,20 @@ fn laggards_that_need_each_other_catch_up_if_they_are_linked() {
 fn laggards_that_need_each_other_catch_up_though_four_links_apart() {
     assert_laggards_catch_up_along([4, 3, 0, 1, 6]);
 }
+
+/// All are needed. Node 0 hears the hub, but reaches it only through node 1.
+#[test]
+fn a_node_behind_relays_takes_payments_though_every_slot_is_overdue() {
+    let mut plan = crate::stage::spaced(Plan::calm(0, Graph::flat(5, 5)), 3_000);
+    (plan.graph.one_way_ms.iter_mut()).for_each(|from| from.fill(300));
+    play(plan, |world| {
+        let Fault::Cut { mut pairs, noticed } = only_links(world, &[(4, &[1, 2, 3]), (0, &[1])])
+        else {
+            unreachable!("it is a cut");
+        };
+        pairs.retain(|it| *it != (4, 0));
+        world.begin(Fault::Cut { pairs, noticed });
+        world.run_for(30_000)?;
+        world.demand_progress(nodes(0..5)).map(drop)
+    });
+}
