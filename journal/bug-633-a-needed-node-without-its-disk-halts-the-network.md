@@ -16,7 +16,7 @@ Where a responder has accepted a value, the node only accepts what has a commit 
 | An automatic override that spends the rollback margin | Not built. Nothing would bound how many nodes spend it at once |
 | **Bound the suspects by the handshake** | Chosen. No message or stored format changes |
 
-Two first guesses were wrong. A peer counted as gone after 4 s of silence, which is usual in a resting network. And peers that restarted meanwhile got no height from the node, and so never heard a quorum (seeds 215, 602 and 745). They now use the same room.
+Two first guesses were wrong. A peer counted as gone after 4 s of silence, which is usual in a resting network. And peers that restarted meanwhile got no height from the node, and so never heard a quorum (seeds 215, 602 and 745). One such peer now uses the same room. To count the word of several was a third wrong guess, and [forked](bug-1073-exposed-nodes-took-each-others-word.md).
 
 **What it costs, and what is left.** **Beyond the margins, the map bears fewer liars in those slots.** Six of seven bear four liars otherwise, and only two if both suspects do vote twice. Any mend must pay that, flagged votes too.
 The node first waits 6 s for responses. It waits for good if the solver has no answer in 50,000 steps, or if a restart of the map is installed. It may contradict a vote that no peer has shown it, and so appear in `GET /v1/evidence`.

@@ -1,7 +1,8 @@
 """Nodes that have lost their votes, and vote again where the map has room, fork nothing, however many do so.
 
 The model is of one slot. A node knows when it has lost its votes, and never again says that it has accepted nothing there.
-Those that are put back unawares count as liars here: the check for room allows for both of the charter's margins.
+One that has yet to hear a quorum may not know, so it gives no word, which is the rule of "silence after a loss".
+Those that are put back and never exposed count as liars here: the check for room allows for both of the charter's margins.
 """
 from checker import changed, grown
 from quorums import NO, ZERO, M, N, Node, Nodes, P, Q, V, Value, W, all_honest_in, honest, member, share_an_honest_node

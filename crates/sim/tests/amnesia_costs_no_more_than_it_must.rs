@@ -42,7 +42,7 @@ fn six_of_seven_go_on_though_one_firm_is_down_and_another_has_lost_its_disk() {
             world.run_for(2_000 + 17 * seed)?;
             world.restart([WIPED], Aftermath::Empty);
             if seed % 2 == 1 {
-                world.restart(1..6, Aftermath::Synced);
+                world.restart([1], Aftermath::Synced);
             }
             if seed % 3 == 0 {
                 let height = world.height();
@@ -56,11 +56,16 @@ fn six_of_seven_go_on_though_one_firm_is_down_and_another_has_lost_its_disk() {
 
 #[test]
 fn five_of_six_have_no_room_for_that_and_halt() {
-    play(flat(0, 5, 6), |world| {
-        world.begin(crash([5], Aftermath::Synced));
-        world.restart([WIPED], Aftermath::Empty);
-        assert_halted(world)
-    });
+    // A network at protocol 1 never chose its margin of 0, and keeps room for a restore all the same.
+    for rollback_margin in [1, 0] {
+        let mut plan = flat(0, 5, 6);
+        plan.charter.rollback_margin = rollback_margin;
+        play(plan, |world| {
+            world.begin(crash([5], Aftermath::Synced));
+            world.restart([WIPED], Aftermath::Empty);
+            assert_halted(world)
+        });
+    }
 }
 
 #[test]
@@ -68,6 +73,17 @@ fn six_of_seven_halt_if_they_need_two_that_have_lost_their_disks() {
     play(flat(0, 6, 7), |world| {
         world.begin(crash([6], Aftermath::Synced));
         world.restart([WIPED, 1], Aftermath::Empty);
+        assert_halted(world)
+    });
+}
+
+/// Any of them may have been put back from an image, and has yet to be exposed.
+#[test]
+fn nobody_votes_again_on_the_word_of_peers_that_are_starting_themselves() {
+    play(flat(0, 6, 7), |world| {
+        world.begin(crash([6], Aftermath::Synced));
+        world.restart([WIPED], Aftermath::Empty);
+        world.restart(1..6, Aftermath::Synced);
         assert_halted(world)
     });
 }

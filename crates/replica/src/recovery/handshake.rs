@@ -100,11 +100,7 @@ impl Handshake {
     /// The validators that say they have accepted a commit in `slot`, or with `accepted` false, that they have not.
     pub fn responders(&self, view: &View, slot: u64, accepted: bool) -> NodeSet {
         let has_accepted = |it: &Response| Some(it.height? >= slot && !it.gaps.contains(&slot));
-        self.responses
-            .iter()
-            .filter(|(_, it)| has_accepted(it) == Some(accepted))
-            .filter_map(|(key, _)| view.roster().validator(key))
-            .collect()
+        self.responders_that(view, |it| has_accepted(it) == Some(accepted))
     }
 
     /// Whether we have come as far as so many responders that our own word would complete a quorum.
@@ -115,16 +111,21 @@ impl Handshake {
 
     /// The validators that say they have come no further than `height`.
     pub fn responders_up_to(&self, view: &View, height: u64) -> NodeSet {
-        let is_reached = |it: &Response| it.height.is_some_and(|theirs| theirs <= height);
-        let reached = self.responses.iter().filter(|(_, it)| is_reached(it));
-        reached
-            .filter_map(|(key, _)| view.roster().validator(key))
-            .collect()
+        self.responders_that(view, |it| it.height.is_some_and(|theirs| theirs <= height))
     }
 
     pub fn responders_without_a_height(&self, view: &View) -> NodeSet {
-        let unsure = self.responses.iter().filter(|(_, it)| it.height.is_none());
-        unsure
+        self.responders_that(view, |it| it.height.is_none())
+    }
+
+    /// The responders that had yet to hear a quorum themselves, and so to find out whether their disks are old.
+    pub fn starting_responders(&self, view: &View) -> NodeSet {
+        self.responders_that(view, |it| it.starting)
+    }
+
+    fn responders_that(&self, view: &View, test: impl Fn(&Response) -> bool) -> NodeSet {
+        let chosen = self.responses.iter().filter(|(_, it)| test(it));
+        chosen
             .filter_map(|(key, _)| view.roster().validator(key))
             .collect()
     }
@@ -162,7 +163,9 @@ impl Handshake {
         cx.send_to(wanted, self.request(cx, Vec::new()));
         let needed = wanted & cx.membership.closure;
         // The way to those may lead through any node that is no neighbour of ours. Our own key asks for such a way.
-        let far = match !self.heard_quorum && cx.now.steady_ms >= self.began_ms + FAR_ASK_MS {
+        let far = match (!self.heard_quorum || self.is_in_doubt)
+            && cx.now.steady_ms >= self.began_ms + FAR_ASK_MS
+        {
             true => cx.roster().fbas().nodes() - cx.neighbours(),
             false => NodeSet::EMPTY,
         };

@@ -4,7 +4,7 @@
 //! tells a handshake that it has accepted nothing in one of those slots. So the *suspects* of a slot are we, and all who
 //! have not told us so. We vote there only if the map keeps both of the charter's margins though every suspect votes twice.
 //! Of all who do that in one slot, the last to have lost its votes counts the others among its suspects.
-//! `proof/voting_again.py` has the model.
+//! A peer that is starting itself may not know of its loss yet, so its word does not count. `proof/voting_again.py` has the model.
 //!
 //! The same room lets any starting node do without the heights of those who have lost theirs.
 
@@ -41,7 +41,12 @@ impl VotingAgain {
         let roster = view.roster();
         let suspects = roster.validators() - sure;
         if self.checked.len() < MAX_ROOM_CHECKS && self.checked.iter().all(|it| it.0 != suspects) {
-            let twice = view.charter().double_voters().max(1) as usize;
+            let presumed = view.charter().with_presumed_margin();
+            let twice = presumed
+                .as_ref()
+                .unwrap_or(view.charter())
+                .double_voters()
+                .max(1) as usize;
             let go = for_steps(ROOM_CHECK_STEPS);
             let verdict = has_room_for(roster.fbas(), &roster.parties(), &suspects, twice, &go);
             self.checked.push((suspects, verdict == Ok(true)));
@@ -64,6 +69,7 @@ impl Recovery {
             self.voting_again = VotingAgain::default();
             return;
         }
+        let known = self.last_known_ledger(view, journal).max(view.tip());
         let (handshake, it) = (&self.handshake, &mut self.voting_again);
         let own_height = journal.height(view.tip()).filter(|_| !is_silent);
         let sure_self = if is_silent { NodeSet::EMPTY } else { me };
@@ -77,7 +83,9 @@ impl Recovery {
             it.needed_under = rules;
         }
         let mut heights = handshake.heights().into_iter();
-        let sure_up_to = |height: &u64| handshake.responders_up_to(view, *height) | sure_self;
+        let starting = handshake.starting_responders(view);
+        let sure_up_to =
+            |height: &u64| (handshake.responders_up_to(view, *height) - starting) | sure_self;
         let height = heights.find(|height| it.suffices(view, sure_up_to(height), forgetful));
         it.height = height.map(|it| it.max(own_height.unwrap_or(0)));
         let was_voting = it.slots.take().is_some();
@@ -87,9 +95,14 @@ impl Recovery {
                     "the network needs this node, and the trust map has room for its lost votes; voting despite amnesia"
                 );
             }
-            let open = view.tip() + 1..=view.state.last_open_slot();
-            let is_free =
-                |slot: &u64| it.suffices(view, handshake.responders(view, *slot, false), forgetful);
+            let open = known + 1..=view.state.last_open_slot();
+            let is_free = |slot: &u64| {
+                it.suffices(
+                    view,
+                    handshake.responders(view, *slot, false) - starting,
+                    forgetful,
+                )
+            };
             it.slots = Some(open.filter(is_free).collect());
         }
     }

@@ -361,3 +361,13 @@ fn a_request_is_answered_and_it_and_its_response_are_passed_on_for_one_hop() {
         assert_eq!(Vec::from_iter(to), [key("b-1")][..passed_on]);
     }
 }
+
+#[test]
+fn a_node_that_doubts_its_memory_asks_over_any_number_of_links() {
+    let mut it = Starter::with_its_journal();
+    it.hear(&PEERS, 0);
+    assert!(it.serves_after(MAX_HANDSHAKE_WAIT_MS));
+    it.recovery.doubt_memory(&mut it.node.cx());
+    let (_, unreached) = it.asks_after(ASK_AGAIN_MS).pop().unwrap();
+    assert!(it.nodes(&[ME]).is_subset(&unreached));
+}
