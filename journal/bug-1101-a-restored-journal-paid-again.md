@@ -12,7 +12,9 @@ numbers. So a copy either has the very same followers, or needs a leader of its 
 A journal without a baton reads several nodes, back to where it last did so. One of them must remember that whole time. A new journal's history must add up to the key's balances. A key that has paid away
 all that it had looks new to a forgetful node, so keys now carry the time at which they were made.
 
-**The cost.** By count, and not measured: an order of a wallet that is never idle takes about two and a half ledgers in place of one. A burst takes two, as before, and a lone order one. Each side of an exchange that can spare its
+**The cost.** An order of a wallet that is never idle takes about two and a half ledgers in place of one. We ran `busy_wallet` for 10 s at 200 payments a second, old and new in turn, three times each.
+The devnet had `small.toml`'s firms on loopback, on four cores of a busy machine. The slowest payment took 0.61, 0.52 and 0.40 s before, and 1.05, 1.02 and 0.86 s now, with [its receipt](bug-1102-a-wallet-took-one-nodes-word.md).
+In one run at 1,000 a second it took 9.4 s before and 3.9 s now. Real distances were not measured. A burst takes two, as before, and a lone order one. Each side of an exchange that can spare its
 baton takes one more ledger, and one more payment. A crash in a rush no longer stops new keys for 94 s. A key of unknown age needs one `resume` if all its nodes forget history.
 
 **The test.** `a_stale_journal_pays_nothing_twice.test.js` restores a journal from each write of a rush, behind a node that hides the history. `forgotten_history_stops_no_wallet.test.js` has the forgetful node. No test copies a real process's memory.

@@ -71,7 +71,7 @@ func (c *Chain) IsAccount(address Key) bool { return c.accounts[address] != nil 
 
 // actionFault is the first rule of section 12 that a well-formed action breaks, after what ledgers up to `asOf` did. It is
 // zero if there is none. Balances and freezes count as they are at the chain's end.
-func (c *Chain) actionFault(p *Payment, m *TrustMap, asOf uint64, canRecover bool) Rejection {
+func (c *Chain) actionFault(p *Payment, m *TrustMap, asOf, closeTime uint64, canRecover bool) Rejection {
 	action := p.Action()
 	a := c.accounts.asOf(action.Account, asOf)
 	switch {
@@ -84,16 +84,17 @@ func (c *Chain) actionFault(p *Payment, m *TrustMap, asOf uint64, canRecover boo
 	}
 	mandates := upTo(a.mandates, asOf)
 	present, fault := mandates[len(mandates)-1].item, Rejection{}
-	isRecovery := canRecover && action.Act.Rekey != nil && m.recovers(p.Signers, *action.Act.Rekey)
+	admins := m.actingAdmins(p.Signers)
+	hasQuorum := canRecover && admins != nil && (action.Act.Rekey == nil || slices.Contains(admins, action.Act.Rekey.Admin))
 	if next := action.Act.Rekey; next != nil {
-		fault = a.rekeyFault(present, *next, m, asOf, isRecovery)
+		fault = a.rekeyFault(present, *next, m, asOf, hasQuorum)
 	} else {
 		fault = a.logFault(p.ID(c.Network), action.Act.Append, asOf)
 	}
 	if fault.Reason != "" {
 		return fault
 	}
-	if !isRecovery && !slices.Contains(p.Signers, present.Key) {
+	if !(hasQuorum && a.lacksNoKey(p, closeTime)) && !slices.Contains(p.Signers, present.Key) {
 		return Rejection{Reason: "wrong_account_key"}
 	}
 	for _, change := range p.Changes {
@@ -134,13 +135,13 @@ func (all accounts) openingFault(open *Opening, m *TrustMap, asOf uint64) Reject
 	return Rejection{}
 }
 
-func (a *account) rekeyFault(present, next Mandate, m *TrustMap, asOf uint64, isRecovery bool) Rejection {
+func (a *account) rekeyFault(present, next Mandate, m *TrustMap, asOf uint64, hasQuorum bool) Rejection {
 	switch {
 	case next.Serial <= present.Serial:
 		return Rejection{Reason: "already_done"}
 	case next.Name != present.Name:
 		return Rejection{Reason: "account_name"}
-	case a.expelledBy(asOf) && !isRecovery, !a.expelledBy(asOf) && !m.hasAdmin(a.origin.Sponsor, next.Admin):
+	case a.expelledBy(asOf) && !hasQuorum, !a.expelledBy(asOf) && !m.hasAdmin(a.origin.Sponsor, next.Admin):
 		return Rejection{Reason: "no_sponsor"}
 	case next.Serial != present.Serial+1:
 		return Rejection{Reason: "wrong_account_key"}

@@ -92,7 +92,7 @@ func (l *closing) take(next carried, id Hash) {
 	}
 	l.addLeaf(next.Payment, id)
 	if action := next.Action(); action != nil {
-		l.act(action, id, next.Changes)
+		l.act(action, id, next.Changes, next.Signers)
 	}
 	l.used[next.firm] += uint64(len(l.events) - before)
 }

@@ -47,13 +47,30 @@ func (o *Opening) isForOtherHolder() bool {
 	return bytes.HasPrefix(o.Origin.Tag[4:], []byte(reserving)) && !bytes.Equal(o.Origin.Tag[12:], own[12:])
 }
 
-// recovers says whether these signers stand in for an account's key.
-func (m *TrustMap) recovers(signers []Key, next Mandate) bool {
-	var admins []Key
+// An account must be silent for this many milliseconds after a notice, and the notice lasts as long again.
+const noticeTime = 30 * 24 * 60 * 60 * 1000
+
+// actingAdmins gives the admins among these signers, if they may act for an account.
+func (m *TrustMap) actingAdmins(signers []Key) (admins []Key) {
 	for _, firm := range m.Firms {
 		if slices.Contains(signers, firm.Admin) {
 			admins = append(admins, firm.Admin)
 		}
 	}
-	return len(admins) > 1 && slices.Contains(admins, next.Admin) && m.adminsHoldAQuorum(admins)
+	if len(admins) < 2 || !m.adminsHoldAQuorum(admins) {
+		return nil
+	}
+	return admins
+}
+
+func (a *account) noticeID() Hash { return H("account-notice", a.basis(len(a.log))) }
+
+// lacksNoKey says whether acting admins are all that an action needs: it is a notice, or a recovery that one allows.
+func (a *account) lacksNoKey(p *Payment, closeTime uint64) bool {
+	hasNotice := a.isLive(a.noticeID(), closeTime)
+	if next := p.Action().Act.Append; next != nil {
+		isEmpty := bytes.Equal(Encode(*next), Encode(Append{Basis: a.basis(len(a.log))}))
+		return isEmpty && !hasNotice && len(p.Inputs)+len(p.Outputs)+len(p.Changes) == 0
+	}
+	return hasNotice && a.entries[a.noticeID()].expiry-noticeTime <= closeTime
 }

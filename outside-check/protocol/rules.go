@@ -47,7 +47,7 @@ func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejectio
 		if open := p.Action().Act.Open; hasOwnKeys && open != nil && open.isForOtherHolder() {
 			faults = append(faults, Rejection{Reason: "other_holder"})
 		}
-		if fault := c.actionFault(p, c.Maps[parent], spentBy, hasOwnKeys); fault.Reason != "" {
+		if fault := c.actionFault(p, c.Maps[parent], spentBy, closeTime, hasOwnKeys); fault.Reason != "" {
 			faults = append(faults, fault)
 		}
 	}

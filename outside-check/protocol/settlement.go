@@ -24,7 +24,7 @@ func (l *closing) lapse() {
 	}
 }
 
-func (l *closing) act(action *Action, id Hash, changes []SupplyChange) {
+func (l *closing) act(action *Action, id Hash, changes []SupplyChange, signers []Key) {
 	if open := action.Act.Open; open != nil {
 		l.accounts[action.Account] = &account{address: action.Account, origin: open.Origin, urls: open.URLs,
 			balances: map[uint16]uint64{}, entries: map[Hash]entry{}, after: LedgerName{l.sequence - 1, l.Headers[l.sequence-1].Hash()}}
@@ -35,6 +35,9 @@ func (l *closing) act(action *Action, id Hash, changes []SupplyChange) {
 		return
 	}
 	a.log = append(a.log, dated[accepted]{accepted{id, next.Names, a.basis(len(a.log)).After(id, next.Names)}, l.sequence})
+	if notice := a.noticeID(); !slices.Contains(signers, a.mandate().Key) {
+		a.entries[notice] = entry{notice, H("entry-key", notice), a.mandate().Serial, l.closeTime + 2*noticeTime, nil}
+	}
 	for _, change := range changes {
 		a.balances[change.Asset] += change.Issued - change.Redeemed
 	}

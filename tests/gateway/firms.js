@@ -157,7 +157,7 @@ ${partners.map((firm) => `${firm.name.includes(".") ? JSON.stringify(firm.name) 
   /** The firm's account, as the network's first node shows it. */
   async account() {
     const { tag } = JSON.parse(await readFile(join(this.dir, "certificate.json"))).account.origin;
-    const { accounts } = (await http(`${this.network.nodes[0].api}/v1/accounts?sponsor=${this.name}`)).body;
+    const { accounts } = (await http(`${this.network.nodes[0].api}/v1/accounts?sponsor=${this.name.split(".").at(-1)}`)).body;
     return accounts.find((account) => account.tag === tag);
   }
 

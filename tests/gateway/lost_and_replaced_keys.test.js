@@ -5,10 +5,12 @@ import { readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
+import { slowClock } from "../wallets/users.js";
 import { Firm, http } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork, trellis } from "./processes.js";
 import { accountSecret } from "./seeds.js";
 
+const DAY_S = 86_400;
 let site, network, west, successor;
 
 const inSite = (name) => join(site.folder, name);
@@ -18,36 +20,12 @@ const refusal = (command) => command.then(assert.fail, ({ stderr }) => stderr);
 
 before(async () => {
   site = await Site.open();
+  Object.assign(process.env, await slowClock(site, -31 * DAY_S, { onceThereIs: inSite("a-month-later") }));
   network = await startNetwork(site);
   [west, successor] = ["west", "heir.north"].map((name) => new Firm(site, network, name, sqliteFile(site, name)));
   await Promise.all([west.setUp([]), successor.setUp([west])]);
 });
 after(() => site?.close());
-
-test("a quorum of admins, and not the sponsor alone, frees the money of an account whose only seed is lost", async () => {
-  await west.addCustomer("ann", {}, { USD: "100", KES: "7" });
-  await successor.addCustomer("estate");
-  const [{ address }, estate] = [await west.account(), await successor.call("GET", "/v1/customers/estate")];
-  await eventually("the money is in the account", async () => (await west.account()).balances.length === 2);
-  await Promise.all(west.gateways.map((gateway) => gateway.kill()));
-  await rm(join(west.dir, "seed.key"));
-
-  const [key, file] = [inSite("new.key"), inSite("recovery.json")];
-  const holder = (await trellis("key", "new", key)).trim();
-  const draft = (firms, by) => account("recovery", "draft", address, "--holder", holder, "--firms", firms, "--delay-minutes", "0", "--key", admin(by), "--out", file);
-  assert.match(await refusal(draft("west", "west")), /quorum/);
-  assert.match(await refusal(draft("north,east,south", "north")), /sponsors the account/);
-  await draft("west,north,east", "west");
-  assert.match(await refusal(account("recovery", "send", file)), /yet to sign/);
-  for (const signer of [admin("north"), admin("east"), key]) assert.ok((await trellis("account", "recovery", "sign", file, "--key", signer)).includes(holder));
-  assert.match(await account("recovery", "send", file), /has the key/);
-
-  const empty = () => account("empty", address, "--to", estate.address, "--key", key);
-  assert.match(await empty(), /paid 100.00 USD\npaid 7.00 KES/);
-  assert.match(await empty(), /holds nothing/);
-  await eventually("the successor has it", async () => Object.keys(await successor.balances("estate")).length === 2);
-  assert.deepEqual(await successor.balances("estate"), { USD: "100.00", KES: "7.00" });
-});
 
 test("a sponsor cannot open a gateway's address for a key of its own", async () => {
   const [folder, key] = [inSite("unopened"), inSite("admins-own.key")];
@@ -81,4 +59,41 @@ test("a gateway whose certificate a new admin key has revoked fails /ready until
   await successor.certify(successor.gatewayKey, "next");
   successor.gateways[0].signal("SIGHUP");
   await successor.ready();
+});
+
+test("30 days after its notice, a quorum of admins frees the money of a firm whose only seed is lost, and not of one that runs", async () => {
+  await west.addCustomer("ann", {}, { USD: "100", KES: "7" });
+  await successor.addCustomer("estate");
+  await eventually("the money is in the account", async () => (await west.account()).balances.length === 2);
+  await west.gateways[0].kill();
+  await rm(join(west.dir, "seed.key"));
+
+  const [key, file] = [inSite("new.key"), inSite("recovery.json")];
+  const holder = ["--holder", (await trellis("key", "new", key)).trim()];
+  const [lost, running] = [(await west.account()).address, (await successor.account()).address];
+  const draft = (address, by, firms, ...more) => account("recovery", "draft", address, "--firms", firms, "--delay-minutes", "0", "--key", admin(by), "--out", file, ...more);
+  // North's admin key is "next" by now.
+  async function pass(address, by, ...more) {
+    await draft(address, by, "west,north,east", ...more);
+    for (const signer of [...["west", "next", "east"].map(admin), ...(more.length > 0 ? [key] : [])]) await trellis("account", "recovery", "sign", file, "--key", signer);
+    return account("recovery", "send", file);
+  }
+  assert.match(await refusal(draft(lost, "west", "west")), /quorum/);
+  await pass(lost, "west");
+  await pass(running, "next");
+  assert.match(await refusal(pass(lost, "west", ...holder)), /needs a notice/);
+  const noticed = (await successor.account()).basis.count;
+  await eventually("the running gateway has raised an alarm", async () => (await successor.call("GET", "/v1/status")).alarms > 0);
+
+  await writeFile(inSite("a-month-later"), "");
+  await eventually("the running gateway has objected", async () => (await successor.account()).basis.count > noticed);
+  await eventually("a month has passed", async () => (await http(`${network.nodes[0].api}/v1/network`)).body.close_time_ms > Date.now() + 30 * DAY_S * 1_000);
+  assert.match(await refusal(pass(running, "next", ...holder)), /needs a notice/);
+  assert.match(await pass(lost, "west", ...holder), /^Ledger \d+ gives ALL THE MONEY/);
+
+  const empty = () => account("empty", lost, "--to", successor.customers.get("estate"), "--key", key);
+  assert.match(await empty(), /paid 100.00 USD\npaid 7.00 KES/);
+  assert.match(await empty(), /holds nothing/);
+  await eventually("the successor has it", async () => Object.keys(await successor.balances("estate")).length === 2);
+  assert.deepEqual(await successor.balances("estate"), { USD: "100.00", KES: "7.00" });
 });

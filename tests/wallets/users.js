@@ -95,15 +95,16 @@ export function statusWithin(ms, paying) {
   return Promise.race([paying.then(({ status }) => status), sleep(ms, "no answer", { ref: false })]);
 }
 
-/** The environment in which a program's clock is that many seconds slow. */
-export async function slowClock(site, seconds) {
+/** The environment in which a program's clock is that many seconds slow, once there is that file. */
+export async function slowClock(site, seconds, { onceThereIs = "/" } = {}) {
   const source = `
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <time.h>
+#include <unistd.h>
 int clock_gettime(clockid_t clock, struct timespec *time) {
   int result = ((int (*)(clockid_t, struct timespec *))dlsym(RTLD_NEXT, "clock_gettime"))(clock, time);
-  if (clock == CLOCK_REALTIME) time->tv_sec -= ${seconds};
+  if (clock == CLOCK_REALTIME && !access("${onceThereIs}", F_OK)) time->tv_sec -= ${seconds};
   return result;
 }`;
   await writeFile(join(site.folder, "slow.c"), source);

@@ -65,6 +65,7 @@ mod money;
 mod moving;
 mod names;
 mod new_seed;
+mod objecting;
 mod office;
 mod operator;
 mod orders;

@@ -18,6 +18,7 @@ use crate::books::Books;
 use crate::config::Config;
 use crate::error::{ApiError, ErrorCode, SetupError};
 use crate::intake::{Intake, grounds};
+use crate::objecting::object_to_notices;
 
 const ADDRESSES_AT_ONCE: u64 = 2_000;
 const RECORDING_TIME: Duration = Duration::from_secs(30);
@@ -40,8 +41,16 @@ impl Rotation {
         }
     }
 
-    /// Moves to a seed that the gateway has started with, and finishes any change that another process has begun.
+    /// Looks after the account's key for as long as the gateway runs.
     pub async fn run(self) -> Infallible {
+        tokio::select! {
+            never = self.follow_seeds() => never,
+            never = object_to_notices(&self.config, &self.books, &self.intake, &self.nodes) => never,
+        }
+    }
+
+    /// Moves to a seed that the gateway has started with, and finishes any change that another process has begun.
+    async fn follow_seeds(&self) -> Infallible {
         let (mut postings, mut moved) = (self.books.postings(), (0, 0));
         let _ = postings.wait_for(|head| self.books.is_recent(head)).await;
         while (self.books.seed_in_force()).is_ok_and(|it| it < self.books.seeds().newest())

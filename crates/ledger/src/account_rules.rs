@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use crate::accounts::Account;
-use crate::actions::{Act, Action, MAX_SPONSORED_ACCOUNTS, Mandate, Opening, require};
+use crate::actions::{Act, Action, Append, MAX_SPONSORED_ACCOUNTS, Mandate, Opening, require};
 use crate::charter::OWN_KEYS_PROTOCOL;
-use crate::{PaymentView, Rejection, State};
+use crate::{PaymentView, PublicKey, Rejection, State};
 
 impl State {
     /// `action` is the payment's own, and well formed.
@@ -13,16 +13,20 @@ impl State {
         &self,
         payment: PaymentView,
         action: &Action,
+        now_ms: u64,
     ) -> Result<(), Rejection> {
         let account = self.accounts().get(&action.account);
         let account = account.ok_or(Rejection::UnknownAccount);
         match &action.act {
             Act::Open(_) if account.is_ok() => return Err(Rejection::AlreadyDone),
             Act::Open(opening) => return self.check_opening(opening),
-            Act::Rekey(it) => return self.check_rekeying(payment, account?, &it.mandate),
+            Act::Rekey(it) => return self.check_rekeying(payment, account?, &it.mandate, now_ms),
             Act::Append(append) => {
                 let id = payment.id(&self.network());
                 account?.check_conflicts(&id, append)?;
+                if self.is_notice(payment, account?, append, now_ms) {
+                    return Ok(());
+                }
             }
         }
         let account = account?;
@@ -66,30 +70,47 @@ impl State {
         payment: PaymentView,
         account: &Account,
         mandate: &Mandate,
+        now_ms: u64,
     ) -> Result<(), Rejection> {
         let profile = account.profile();
         require(mandate.serial > profile.serial, Rejection::AlreadyDone)?;
         require(mandate.name == profile.name, Rejection::AccountName)?;
-        let is_recovery = self.is_recovery(payment, mandate);
+        let has_quorum =
+            (self.quorum_of_admins(payment)).is_some_and(|it| it.contains(&mandate.admin));
         match profile.expelled {
             // Whoever is admitted under an expelled firm's name has no say in that firm's accounts.
-            true => require(is_recovery, Rejection::NoSponsor)?,
+            true => require(has_quorum, Rejection::NoSponsor)?,
             false => self.check_sponsor(&profile.origin.sponsor, mandate)?,
         }
         let is_next = mandate.serial - 1 == profile.serial;
-        let is_signed = is_recovery || payment.lists_signer(&profile.key);
+        let is_silent = (account.recoverable_from_ms(now_ms)).is_some_and(|it| it <= now_ms);
+        let is_signed = has_quorum && is_silent || payment.lists_signer(&profile.key);
         require(is_next && is_signed, Rejection::WrongAccountKey)
     }
 
-    /// Whether the admins of a quorum sign in the place of the account's key. No firm can alone, even one that is a quorum.
-    fn is_recovery(&self, payment: PaymentView, mandate: &Mandate) -> bool {
+    /// Whether it is an append that does nothing, by the admins of a quorum, to an account that has no notice yet.
+    fn is_notice(
+        &self,
+        payment: PaymentView,
+        account: &Account,
+        append: &Append,
+        now_ms: u64,
+    ) -> bool {
+        payment.moves_nothing()
+            && *append == Append::notice(account.basis())
+            && account.recoverable_from_ms(now_ms).is_none()
+            && self.quorum_of_admins(payment).is_some()
+    }
+
+    /// The admins among its signers, if they may act for an account. No firm may alone, even one that is a quorum.
+    fn quorum_of_admins(&self, payment: PaymentView) -> Option<BTreeSet<PublicKey>> {
         let (roster, signers) = (self.roster(), BTreeSet::from_iter(payment.signers()));
         let admins = roster.map().firms.iter().map(|firm| firm.admin);
         let signing = BTreeSet::from_iter(admins.filter(|admin| signers.contains(admin)));
-        self.rulebook().charter.protocol >= OWN_KEYS_PROTOCOL
+        let may_act = self.rulebook().charter.protocol >= OWN_KEYS_PROTOCOL
             && signing.len() > 1
-            && signing.contains(&mandate.admin)
-            && roster.admins_hold_a_quorum(&signing)
+            && roster.admins_hold_a_quorum(&signing);
+        may_act.then_some(signing)
     }
 
     fn check_sponsor(&self, sponsor: &str, mandate: &Mandate) -> Result<(), Rejection> {

@@ -49,7 +49,7 @@ impl State {
             .and_then(|()| {
                 action
                     .as_ref()
-                    .map_or(Ok(()), |it| self.check_action(payment, it))
+                    .map_or(Ok(()), |it| self.check_action(payment, it, close_time_ms))
             })
             .and_then(|()| self.check_unspent(payment))
             .and_then(|()| self.check_keys(payment, action.as_ref()));

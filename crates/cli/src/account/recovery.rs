@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use trellis_client::api::{Address, PaymentStatus};
-use trellis_ledger::accounts::{Act, Action, Rekeying};
+use trellis_ledger::accounts::{Act, Action, Append, NOTICE_MS, Rekeying};
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Hash, OWN_KEYS_PROTOCOL, Payment, PublicKey, Signature};
 
@@ -21,7 +21,7 @@ const POLL: std::time::Duration = std::time::Duration::from_secs(1);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// As the sponsor's admin, or any admin if the sponsor was expelled, write the recovery to a file and sign it
+    /// As the sponsor's admin, or any admin if the sponsor was expelled, write a notice or a recovery to a file and sign it
     Draft(DraftArgs),
     /// Show a recovery, and add a signature to it, with no network
     Sign {
@@ -42,9 +42,12 @@ pub enum Command {
 pub struct DraftArgs {
     /// The account's address
     account: Address,
-    /// The account's new public key, as `trellis key show` prints it
+    /// The account's new public key, as `trellis key show` prints it. Without it, this is the notice that must come 30 days before
     #[arg(long, value_name = "PUBLIC_KEY")]
-    holder: PublicKey,
+    holder: Option<PublicKey>,
+    /// The old key signs too, so no notice is needed. This is for an account whose sponsor was expelled
+    #[arg(long, requires = "holder")]
+    with_old_key: bool,
     /// Exactly the firms whose admins will sign, with your own. They must be a quorum
     #[arg(long, required = true, value_delimiter = ',', value_name = "FIRM,..")]
     firms: Vec<String>,
@@ -100,7 +103,6 @@ async fn draft(args: &DraftArgs, admin: &Signer) -> Result<Recovery> {
         network.charter.protocol >= OWN_KEYS_PROTOCOL,
         "a recovery needs version {OWN_KEYS_PROTOCOL} of the protocol; the firms move to it with `trellis trust plan --charter protocol={OWN_KEYS_PROTOCOL}`"
     );
-    args.holder.needing_a_secret()?;
     let (held, map) = (
         node.account(&account).await?.account,
         node.trust_map().await?.map,
@@ -126,15 +128,20 @@ async fn draft(args: &DraftArgs, admin: &Signer) -> Result<Recovery> {
             && Roster::new(map).admins_hold_a_quorum(&signers),
         "under --firms, name your own firm and enough others to make a quorum"
     );
-    signers.insert(args.holder);
-    let mandate = admin.mandate(
-        &account,
-        held.name,
-        held.serial.saturating_add(1),
-        args.holder,
-    )?;
+    let act = match args.holder {
+        None => Act::Append(Append::notice(held.basis)),
+        Some(key) => {
+            key.needing_a_secret()?;
+            signers.extend(
+                [key]
+                    .into_iter()
+                    .chain(args.with_old_key.then_some(held.key)),
+            );
+            let mandate = admin.mandate(&account, held.name, held.serial.saturating_add(1), key)?;
+            Act::Rekey(Rekeying { mandate })
+        }
+    };
     let opens_ms = (network.close_time_ms).saturating_add(u64::from(args.delay_minutes) * 60_000);
-    let act = Act::Rekey(Rekeying { mandate });
     let mut draft =
         Action { account, act }.draft(opens_ms.saturating_add(network.charter.max_lifetime_ms));
     draft.signers = Vec::from_iter(signers);
@@ -149,20 +156,28 @@ impl Recovery {
         files::read_json(path, "a recovery")
     }
 
-    /// The account, and its new key. It fails for a payment that does anything else, so no admin is led to sign one.
-    fn replacement(&self) -> Result<(PublicKey, PublicKey)> {
+    /// What it does, in words. It fails for a payment that does anything else, so no admin is led to sign one.
+    fn deed(&self) -> Result<String> {
         let payment = self.payment.view();
-        match (payment.action()).filter(|it| it.check(&self.network, payment).is_ok()) {
-            Some(Action {
-                account,
-                act: Act::Rekey(Rekeying { mandate }),
-            }) => Ok((account, mandate.key)),
-            _ => bail!("the file's payment is no replacement of an account's key"),
+        let action = (payment.action())
+            .filter(|it| it.check(&self.network, payment).is_ok() && payment.moves_nothing());
+        match action.map(|it| (it.account.address(), it.act)) {
+            Some((account, Act::Rekey(Rekeying { mandate }))) => Ok(format!(
+                "gives ALL THE MONEY of the account {account} to whoever has the key {}",
+                mandate.key
+            )),
+            Some((account, Act::Append(it))) if it == Append::notice(it.basis) => Ok(format!(
+                "gives notice that the key of the account {account} may be replaced, unless it signs an append within {} days",
+                NOTICE_MS / 86_400_000
+            )),
+            _ => bail!(
+                "the file's payment is neither a notice nor a replacement of an account's key"
+            ),
         }
     }
 
     fn signed_by(self, signer: &Signer) -> Result<Recovery> {
-        self.replacement()?;
+        self.deed()?;
         let (key, id) = (signer.public(), self.payment.view().id(&self.network));
         let signed = self.payment.with_signature(&key, signer.sign(&id)?);
         let payment =
@@ -190,13 +205,11 @@ impl Recovery {
     }
 
     fn show(&self) -> Result<()> {
-        let (account, key) = self.replacement()?;
         let expiry = Timestamp::from_millisecond(self.payment.view().expiry_ms().try_into()?)?;
         println!(
-            "This gives ALL THE MONEY of the account {} to whoever has the key {key}.\n\
-             Sign only if the account's holder has told you that key itself.\n\
+            "This {}.\nSign only if the account's holder has asked you for just that itself.\n\
              It is for network {}, whose ledgers can take it for one lifetime up to {expiry:.0}.\n{}",
-            account.address(),
+            self.deed()?,
             self.network,
             self.missing()
                 .unwrap_or("It has all its signatures.".into())
@@ -205,10 +218,7 @@ impl Recovery {
     }
 
     async fn send(&self, remote: &Remote) -> Result<()> {
-        let (node, (account, key)) = (
-            remote.client()?.on_network(self.network),
-            self.replacement()?,
-        );
+        let (node, deed) = (remote.client()?.on_network(self.network), self.deed()?);
         if let Some(missing) = self.missing() {
             bail!(missing);
         }
@@ -223,15 +233,14 @@ impl Recovery {
         }
         match node.submit(&self.payment, WAIT).await?.status {
             PaymentStatus::Confirmed { ledger, .. } => {
-                println!(
-                    "{} has the key {key} since ledger {ledger}",
-                    account.address()
-                );
+                println!("Ledger {ledger} {deed}.");
                 Ok(())
             }
             PaymentStatus::Rejected { rejection, .. } => bail!("rejected: {rejection}"),
             PaymentStatus::Expired => bail!("it has expired; draft another"),
-            PaymentStatus::TryLater { message, .. } => bail!("not yet: {message}"),
+            PaymentStatus::TryLater { message, .. } => bail!(
+                "not yet: {message}. Without the old key, a recovery needs a notice that is 30 to 60 days old, with no append since"
+            ),
             PaymentStatus::Pending | PaymentStatus::Unknown { .. } => {
                 bail!("it has no final answer yet; run this again")
             }

@@ -156,3 +156,38 @@ async fn more_outputs_than_a_payment_can_spend_are_merged_first() {
         "{paid:?}"
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_journals_that_rush_through_the_same_keys_pay_each_once() {
+    let (user, ports) = (User::new(), Ports::claim());
+    let _devnet = Devnet::start(&user, &ports);
+    let pieces = Order {
+        payees: to(2, 100).payees.repeat(40),
+        ..to(2, 1)
+    };
+    funded(&user, &ports, 100)
+        .await
+        .pay("pieces", &pieces)
+        .await
+        .unwrap();
+    let mut rushes = Vec::new();
+    for folder in ["one", "other"] {
+        rushes.push(open(&user, &ports, 2, folder).await.unwrap());
+    }
+    let mut paying = tokio::task::JoinSet::new();
+    for number in 0..20 {
+        for wallet in rushes.clone() {
+            paying.spawn(async move { (number, wallet.pay(&number.to_string(), &to(3, 1)).await) });
+        }
+    }
+    let mut confirmed = Vec::new();
+    for (number, paid) in paying.join_all().await {
+        match paid.map(|it| it.outcome) {
+            Ok(Outcome::Confirmed { .. }) => confirmed.push(number),
+            Err(WalletError::JournalBehind(_)) => {}
+            other => panic!("{other:?}"),
+        }
+    }
+    confirmed.sort_unstable();
+    assert_eq!(confirmed, Vec::from_iter(0..20));
+}

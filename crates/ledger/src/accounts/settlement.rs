@@ -124,6 +124,9 @@ impl Settlement<'_> {
         append.check(&me).ok()?;
         let account = self.accounts.get_mut(&me)?;
         account.log.push(id, append.names);
+        if !payment.lists_signer(&account.profile.key) {
+            account.give_notice(self.ledger.close_time_ms);
+        }
         for change in payment.supply_changes() {
             account.credit(change.asset, change.issued)?;
             account.debit(change.asset, change.redeemed)?;

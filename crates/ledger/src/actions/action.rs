@@ -40,11 +40,11 @@ pub struct Action {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Act {
-    /// Signed by the account's key.
+    /// Signed by the account's key, unless it is a notice.
     Append(Append),
     /// Signed by the key that it names.
     Open(Opening),
-    /// Signed by the old key and the new.
+    /// Signed by the new key, and by the old unless it is a recovery.
     Rekey(Rekeying),
 }
 
@@ -188,11 +188,7 @@ impl Action {
             }
             Act::Rekey(Rekeying { mandate }) => (mandate, false),
         };
-        let moved = payment.inputs().len() + payment.outputs().len();
-        require(
-            moved + payment.supply_changes().len() == 0,
-            ActionFlaw::MovesMoney,
-        )?;
+        require(payment.moves_nothing(), ActionFlaw::MovesMoney)?;
         require(is_name(&mandate.name), ActionFlaw::Name)?;
         require((mandate.serial == 0) == is_opening, ActionFlaw::Serial)?;
         require(
@@ -203,6 +199,14 @@ impl Action {
 }
 
 impl Append {
+    /// The one that the admins of a quorum sign before a recovery. `basis` is all of the account's log.
+    pub fn notice(basis: Basis) -> Append {
+        Append {
+            basis,
+            ..Append::default()
+        }
+    }
+
     /// Stands for all of it but the records and their root, so that their encryption can be bound to it.
     pub fn public_digest(&self, account: &PublicKey) -> Hash {
         let orders = (&self.steps, &self.freezes, &self.urls);
@@ -298,6 +302,11 @@ impl PaymentView<'_> {
     /// `None` unless it has [`ACCOUNT_FORMAT`] and its extension decodes.
     pub fn action(self) -> Option<Action> {
         borsh::from_slice(self.action_bytes()?).ok()
+    }
+
+    /// Whether it has no inputs, outputs or supply changes.
+    pub fn moves_nothing(self) -> bool {
+        self.inputs().len() + self.outputs().len() + self.supply_changes().len() == 0
     }
 
     /// Its action, if that is an append.
