@@ -13,7 +13,7 @@
 | The page of spent bits, under a sealed header | A new route, and every rejection would wait 75 s for its expiry. It proves nothing if all the inputs are spent |
 | Spend one input to oneself, and get that receipt | A frozen key cannot, which is the commonest cause of an expiry. Nor can a draft's sender |
 
-**The cost.** One receipt for each payment, for which the node hashes that whole ledger. [Bug 1101](bug-1101-a-restored-journal-paid-again.md) has the times for a network that carries only that wallet. Ledgers that others have filled cost more, and were not measured. A failure waits while only one of several nodes can be reached.
+**The cost.** One receipt for each payment. A node now keeps the trees of four recent ledgers, so that it hashes each once. [Bug 1101](bug-1101-a-restored-journal-paid-again.md) has the times for a network that carries only that wallet. Ledgers that others have filled cost more, and were not measured. A failure waits while only one of several nodes can be reached.
 
 **The test.** `tests/wallets/no_one_node_decides_an_answer.test.js`.
 

@@ -81,7 +81,7 @@ pub use payment_builder::PaymentBuilder;
 pub use proposal::{
     Advice, BatchRef, InvalidProposal, MAX_MANIFEST_BATCHES, Proposal, SlotId, Value,
 };
-pub use receipt::{Receipt, ReceiptError};
+pub use receipt::{Receipt, ReceiptError, ReceiptMaker};
 pub use rejection::Rejection;
 pub use replay::{Diverged, Summary};
 pub use rulebook::{Amendment, AssetRules, MAX_ASSETS, Rulebook, RulebookError};

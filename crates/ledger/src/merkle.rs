@@ -13,14 +13,24 @@ pub fn root(mut leaves: Vec<Hash>) -> Hash {
 }
 
 /// The siblings on the way from the leaf at `index` to the root.
-pub fn path(mut leaves: Vec<Hash>, mut index: usize) -> Vec<Hash> {
-    let mut path = Vec::new();
-    while leaves.len() > 1 {
-        path.extend(leaves.get(index ^ 1));
-        leaves = level_above(&leaves);
-        index /= 2;
+pub fn path(leaves: Vec<Hash>, index: usize) -> Vec<Hash> {
+    Tree::new(leaves).path(index)
+}
+
+/// Every level below the root, for a caller that needs many paths.
+pub struct Tree(Vec<Vec<Hash>>);
+
+impl Tree {
+    pub fn new(leaves: Vec<Hash>) -> Tree {
+        let levels = std::iter::successors(Some(leaves), |level| Some(level_above(level)));
+        Tree(levels.take_while(|level| level.len() > 1).collect())
     }
-    path
+
+    pub fn path(&self, index: usize) -> Vec<Hash> {
+        let siblings = (self.0.iter().enumerate())
+            .filter_map(|(height, level)| level.get((index >> height) ^ 1));
+        siblings.copied().collect()
+    }
 }
 
 /// The root that `path` leads to from leaf `index` of `count`, unless the path has the wrong shape.

@@ -29,24 +29,42 @@ pub enum ReceiptError {
     TooFewSeals(String),
 }
 
+/// Makes one ledger's receipts. It hashes the ledger once, however many there are.
+pub struct ReceiptMaker {
+    ledger: Ledger,
+    confirmations: Vec<Confirmation>,
+    tree: merkle::Tree,
+}
+
+impl ReceiptMaker {
+    pub fn new(network: &Hash, ledger: Ledger) -> ReceiptMaker {
+        let confirmations = ledger.confirmations(network);
+        ReceiptMaker {
+            tree: merkle::Tree::new(Confirmation::leaves(&confirmations)),
+            confirmations,
+            ledger,
+        }
+    }
+
+    /// The receipt for payment `id`, if the ledger applied it.
+    pub fn make(&self, id: &Hash, seals: Vec<Seal>) -> Option<Receipt> {
+        let index = self.confirmations.iter().position(|it| it.id == *id)?;
+        let (payment, first_output) = self.ledger.applied().nth(index)?;
+        Some(Receipt {
+            payment: payment.to_payment(),
+            first_output,
+            index: index as u32,
+            path: self.tree.path(index),
+            header: self.ledger.header.clone(),
+            seals,
+        })
+    }
+}
+
 impl Receipt {
     /// The receipt for payment `id`, if `ledger` applied it.
     pub fn make(network: &Hash, ledger: &Ledger, id: &Hash, seals: Vec<Seal>) -> Option<Receipt> {
-        let confirmations = ledger.confirmations(network);
-        let index = confirmations
-            .iter()
-            .position(|confirmation| confirmation.id == *id)?;
-        let (payment, first_output) = ledger.applied().nth(index)?;
-        let path = merkle::path(Confirmation::leaves(&confirmations), index);
-        let (payment, header) = (payment.to_payment(), ledger.header.clone());
-        Some(Receipt {
-            payment,
-            first_output,
-            index: index as u32,
-            path,
-            header,
-            seals,
-        })
+        ReceiptMaker::new(network, ledger.clone()).make(id, seals)
     }
 
     /// Checks the receipt for a reader who relies on `firm`. `roster` should be the newest map that the reader has

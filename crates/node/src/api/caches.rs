@@ -1,13 +1,18 @@
 //! Costly results that many clients ask for.
 
+use std::sync::Arc;
+
 use hashlink::LruCache;
 use parking_lot::Mutex;
 use trellis_client::api::Margins;
-use trellis_ledger::{Hash, Seal};
+use trellis_ledger::{Hash, ReceiptMaker, Seal};
 use trellis_quorum::NodeSet;
 
 /// With 130 validators, that is 3 MB.
 const MAX_VERIFIED_LEDGERS: usize = 256;
+
+/// Each holds its ledger.
+const MAX_RECEIPT_MAKERS: usize = 4;
 
 /// The last margins that were worked out, and what they were worked out from.
 pub(crate) struct CachedMargins {
@@ -33,5 +38,29 @@ impl VerifiedSeals {
 
     pub fn keep(&self, sequence: u64, seals: Vec<Seal>) {
         self.0.lock().insert(sequence, seals);
+    }
+}
+
+/// Those of the ledgers that were asked about last. A busy wallet wants a receipt for each of its payments in a ledger.
+pub(crate) struct ReceiptMakers(Mutex<LruCache<u64, Arc<ReceiptMaker>>>);
+
+impl Default for ReceiptMakers {
+    fn default() -> ReceiptMakers {
+        ReceiptMakers(Mutex::new(LruCache::new(MAX_RECEIPT_MAKERS)))
+    }
+}
+
+impl ReceiptMakers {
+    pub fn of<E>(
+        &self,
+        sequence: u64,
+        make: impl FnOnce() -> Result<ReceiptMaker, E>,
+    ) -> Result<Arc<ReceiptMaker>, E> {
+        if let Some(kept) = self.0.lock().get(&sequence) {
+            return Ok(kept.clone());
+        }
+        let made = Arc::new(make()?);
+        self.0.lock().insert(sequence, made.clone());
+        Ok(made)
     }
 }

@@ -23,7 +23,7 @@ use trellis_store::index::{IndexError, Reader};
 use super::access::Permit;
 use super::activity::ActivityLog;
 use super::budget::{Budgets, MAX_WORKERS, Share};
-use super::caches::{CachedMargins, VerifiedSeals};
+use super::caches::{CachedMargins, ReceiptMakers, VerifiedSeals};
 use super::clients::Client;
 use super::failure::Failure;
 use super::indexes::{Indexes, watchers};
@@ -53,6 +53,7 @@ pub(crate) struct Api {
     pub maps: Mutex<MapHistory>,
     pub margins: Arc<tokio::sync::Mutex<Option<CachedMargins>>>,
     pub verified_seals: VerifiedSeals,
+    pub receipt_makers: ReceiptMakers,
     pub budgets: Budgets,
     workers: Arc<Semaphore>,
     /// When the replica last answered a health check.
@@ -74,6 +75,7 @@ impl Api {
             maps: Mutex::new(MapHistory::new(handle.history().clone())),
             margins: Default::default(),
             verified_seals: VerifiedSeals::default(),
+            receipt_makers: ReceiptMakers::default(),
             budgets,
             workers: Arc::new(Semaphore::new(MAX_WORKERS)),
             last_healthy: Default::default(),

@@ -10,7 +10,7 @@ use trellis_client::api::{
     SpentOutput,
 };
 use trellis_ledger::trust::{Change, Roster};
-use trellis_ledger::{Hash, Receipt};
+use trellis_ledger::{Hash, ReceiptMaker};
 use trellis_store::index::{IndexError, Origin, Reader};
 use utoipa::IntoParams;
 
@@ -18,6 +18,9 @@ use crate::api::context::{Api, Context};
 use crate::api::failure::{Failure, InPath, InQuery};
 use crate::api::payment_request::PaymentRequest;
 use crate::api::seals::{enough_seals, own_firm};
+
+/// Receipts from older ledgers do not push those that wallets are waiting for out of the cache.
+const RECENT_LEDGERS: u64 = 64;
 use crate::handle::View;
 
 /// A confirmed payment, decoded
@@ -119,7 +122,11 @@ pub(super) async fn receipt(
     let view = api.served().await?;
     let own_firm = own_firm(&api, &view.roster);
     let unsealed = api.work(move |api| {
-        let receipt = Receipt::make(&api.network, &api.ledger(&view, sequence)?, &id, Vec::new());
+        let make = || (api.ledger(&view, sequence)).map(|it| ReceiptMaker::new(&api.network, it));
+        let receipt = match view.tip.sequence.checked_sub(sequence) {
+            Some(..RECENT_LEDGERS) => api.receipt_makers.of(sequence, make)?.make(&id, Vec::new()),
+            _ => make()?.make(&id, Vec::new()),
+        };
         Ok((
             receipt.ok_or_else(|| not_in(sequence))?,
             api.roster_after(&view, query.map_after.unwrap_or(sequence - 1))?,
