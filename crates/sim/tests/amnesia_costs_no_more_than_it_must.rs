@@ -88,6 +88,43 @@ fn nobody_votes_again_on_the_word_of_peers_that_are_starting_themselves() {
     });
 }
 
+#[test]
+fn a_node_that_may_be_a_second_copy_does_not_vote_again() {
+    play(flat(0, 6, 7), |world| {
+        world.begin(crash([6], Aftermath::Synced));
+        world.take_address_of(WIPED);
+        world.restart([WIPED], Aftermath::Empty);
+        assert_halted(world)
+    });
+}
+
+/// Only the firm that was cut off with it has its last votes, and that one returns just as it votes again.
+#[test]
+#[should_panic(expected = "it is accused")] // Expected to fail: bug 1076.
+fn no_evidence_names_a_node_that_only_voted_again() {
+    for seed in 0..40 {
+        play(overlapping(flat(seed, 6, 7)), |world| {
+            world.run_for(2_000 + 17 * seed)?;
+            let site = world.begin(Fault::partition(&[WIPED, 6], 7, true));
+            world.run_for(3_000)?;
+            let away = world.begin(apart(6, 0..6, true));
+            world.restart([WIPED], Aftermath::Empty);
+            world.end(site);
+            world.wait_for("its vote", |it| {
+                it.replica(WIPED).is_some_and(|it| it.is_voting_again())
+            })?;
+            world.end(away);
+            world.run_for(5_000)?;
+            let mut evidence = (0..7).flat_map(|at| world.replica(at).unwrap().evidence());
+            assert!(
+                evidence.next().is_none(),
+                "it is accused with the seed {seed}"
+            );
+            Ok(())
+        });
+    }
+}
+
 /// Each takes the other for the firm that is down, and a liar tells the two sides different things. The oracles judge it.
 #[test]
 fn two_that_vote_again_without_knowing_of_each_other_fork_nothing() {

@@ -64,6 +64,7 @@ impl Recovery {
         // The checks of a restart allow for no suspects.
         if self.has_heard_quorum() && !is_silent
             || view.has_restart_of_the_map()
+            || view.config.may_be_a_copy
             || !self.handshake.has_waited(view.now)
         {
             self.voting_again = VotingAgain::default();

@@ -279,6 +279,11 @@ impl World {
         self.machines[machine].fetch_history_from = first;
     }
 
+    /// From its next start on, the machine finds its address in use.
+    pub fn take_address_of(&mut self, machine: usize) {
+        self.machines[machine].lacks_its_address = true;
+    }
+
     /// The whole plan: faults, healing, progress.
     pub fn run(&mut self) -> Verdict {
         let (ledgers, overdue_ms) = (
@@ -458,6 +463,7 @@ fn machines(
             incarnations: 0,
             override_amnesia_from: None,
             fetch_history_from: 1,
+            lacks_its_address: false,
             restarts: Vec::new(),
             newest_protocol: plan.charter.protocol + u16::from(!plan.outdated.contains(node)),
             fault_state,
