@@ -10,5 +10,6 @@
 
 **The test.** `ledgers_that_prove_far_larger_than_their_headers_suggest_are_shared_among_peers`, in `replica`.
 
-**What is left.** The first case passed once after the mend. On a busy machine it then failed twice. In one of those runs the node stayed 30 to 60 ledgers behind, where it had
-stayed 270. That was not traced, and no test is expected to fail for it.
+**What is left.** On a machine with three to five times as much work as cores, the first case failed three times of three, and its control passed. The node serves again within 20 s, but then swings between 30 and 70 ledgers behind,
+voting only now and then. In one run it got level after 35 s. The likely cause is that a round of replay asks for headers, seals and bodies one after another, and more than three windows of ledgers close meanwhile.
+A simulated node at the same distance, with 33 small ledgers a second, gets level in under 5 s, so it takes the large bodies too. Asking for the next headers during a replay is left to try. No test is expected to fail for this, since the only staging depends on the machine's load.
