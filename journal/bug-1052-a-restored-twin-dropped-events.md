@@ -10,6 +10,6 @@
 
 **What it costs.** Books that are rebuilt within 7 days of removing the last webhook queue the events since.
 
-**What is left.** A sender that has written no mark yet, which takes 10 s from its first event, is unknown to a twin with another folder.
+**What is left.** A sender writes its first mark as it starts, or 10 s after the first event if the firm has had none. Until then it is unknown to a twin with another folder.
 
 **The test** is in `tests/gateway/webhooks.test.js`, and names this bug.

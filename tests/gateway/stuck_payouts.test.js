@@ -122,6 +122,15 @@ describe("a payout", { concurrency: true }, () => {
     assert.ok(rows.waiting > 0);
   });
 
+  test("takes its rows back though the books have lost only a part of them", async () => {
+    const firm = await payer("partly-lost");
+    const send = () => order(firm, [{ ...PLAIN, reference: "wages" }], { needs_approval: true }, { key: "payroll" });
+    await send();
+    await firm.database.execute("DELETE FROM personal_details WHERE details LIKE '%wages%'");
+    const payout = await steer(firm, await send(), "approve", { token: firm.tokensWithout.pay });
+    assert.equal((await untilItIs(firm, payout, "completed")).rows.paid, 1);
+  });
+
   test("ends if it is retried after its payer was erased", async () => {
     const firm = await payer("erased", { compliance: "# no rules" });
     await firm.call("PUT", "/v1/customers/ben/controls", { blocked: true });

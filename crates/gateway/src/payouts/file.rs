@@ -12,7 +12,7 @@ use trellis_books::Text;
 use trellis_books::records::{Key, details_hash};
 use trellis_ledger::{Hash, encode};
 
-use crate::books::Books;
+use crate::books::{Books, Kept};
 use crate::error::{ApiError, Reply};
 use crate::keys::Keys;
 use crate::model::{PayoutItem, PayoutTerms};
@@ -98,6 +98,17 @@ impl Manifest {
     /// `None` if it has been lost or erased.
     pub async fn load(books: &Books, hash: Hash) -> Reply<Option<Manifest>> {
         load(books, hash).await
+    }
+
+    /// A spare copy that was full may have kept only the last parts.
+    pub async fn lacks_any(books: &Books, hash: Hash) -> Reply<bool> {
+        let parts = Manifest::load(books, hash).await?.map(|it| it.parts);
+        for hash in parts.unwrap_or(vec![hash]) {
+            if books.details(hash).await? == Kept::Lost {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub async fn part(&self, books: &Books, part: u32) -> Reply<Option<Vec<PayoutItem>>> {

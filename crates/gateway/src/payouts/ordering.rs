@@ -11,9 +11,8 @@ use trellis_books::{Credential, Decision, Grounds, Id, Money, PayoutPlacement, R
 use trellis_ledger::Hash;
 
 use super::Payouts;
-use super::file::File;
+use super::file::{File, Manifest};
 use super::request::Format;
-use crate::books::Kept;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::intake::grounds;
 use crate::model::{self, id_or_phone, to_text};
@@ -120,7 +119,7 @@ impl Payouts {
 
     /// If a restore has lost the rows.
     async fn put_back(&self, order: &PayoutOrder, mut file: File) -> Reply<()> {
-        if self.books.details(order.details).await? != Kept::Lost {
+        if !Manifest::lacks_any(&self.books, order.details).await? {
             return Ok(());
         }
         if let Err(error @ ApiError { retry: true, .. }) =

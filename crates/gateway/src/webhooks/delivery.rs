@@ -54,8 +54,17 @@ impl Webhooks {
 
 /// So that books which are rebuilt do not send all of history again.
 pub async fn record_deliveries(books: Arc<Books>, intake: Intake) -> Infallible {
+    // The first mark does not wait, since it also tells restored twins that the firm has a webhook.
+    let mut is_first = loop {
+        match books.has_delivery_mark().await {
+            Ok(has_one) => break !has_one,
+            Err(_) => sleep(RECHECK).await,
+        }
+    };
     loop {
-        sleep(MARK_EVERY).await;
+        if !std::mem::take(&mut is_first) {
+            sleep(MARK_EVERY).await;
+        }
         // If this fails, so do payments, and those say why. The next mark makes up for it.
         if let Ok(Some(mark)) = books.next_delivery_mark().await {
             let request = Request::Change {

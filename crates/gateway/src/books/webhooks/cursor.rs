@@ -18,6 +18,11 @@ impl Books {
         self.working.news.after(saved).is_some()
     }
 
+    pub async fn has_delivery_mark(&self) -> Result<bool> {
+        let mut session = self.database.as_saved().read().await?;
+        Ok(read_mark(&mut session).await? != DeliveryMark::default())
+    }
+
     /// A delivery mark that is true, if that says more than the log's.
     pub async fn next_delivery_mark(&self) -> Result<Option<DeliveryMark>> {
         let mut session = self.database.as_saved().read().await?;
