@@ -615,6 +615,14 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1050](bug-1050-a-frozen-twin-kept-a-poolers-connections.md) | A frozen twin kept all of a pooler's connections |
 | [1052](bug-1052-a-restored-twin-dropped-events.md) | After a restore, a twin with no webhook dropped the other's events |
 | [1053](bug-1053-stale-numbers-held-up-known-payees.md) | Stale numbers held up the rows for known payees |
+| [1061](bug-1061-an-erasure-missed-details-from-lost-ledgers.md) | An erasure missed details from ledgers that were given up |
+| [1062](bug-1062-a-twin-put-an-erased-number-back.md) | A twin put an erased number back |
+| [1063](bug-1063-an-erasure-dropped-moved-entries.md) | An erasure dropped a twin's entries from its copy |
+| [1064](bug-1064-erasures-pushed-names-out-of-the-copy.md) | Erasures pushed other names out of the copy |
+| [1065](bug-1065-an-early-import-is-not-in-the-copy.md) | An import before the first start is not in the copy (open) |
+| [1066](bug-1066-a-full-spare-disk-passed-ready.md) | A gateway that could not write its copy passed `/ready` |
+| [1068](bug-1068-a-kill-left-a-gap-in-the-copy.md) | A kill left a gap in the copy |
+| [1071](bug-1071-a-restore-brought-back-a-lost-customers-details.md) | A restore brought back details of a customer who no longer exists (partly open) |
 | [1120](bug-1120-a-restore-loses-details.md) | A restore lost personal details that were answered |
 | [1121](bug-1121-webhooks-changed-after-a-restore.md) | Webhooks changed after a restore |
 | [1122](bug-1122-a-credit-got-erased-details-back.md) | A credit that was under way at an erasure got its details back |

@@ -10,6 +10,6 @@
 
 **What it costs.** A second sync beside each commit of details, up to 2 GB of disk, and a folder that the gateway must be able to write.
 
-**What is left.** "names, notes, held requests, payouts' rows and the audit log outlast…", in `tests/gateway/details_outlast_a_restore.test.js`
+**What is left.** An image of the whole machine takes the copy back too. No store on that machine can outlast that, so put the copy on a volume that the image leaves out. One test shows it, and is expected to fail. And while a twin with its own folder is down or paused, its part counts as lost (bug 1067).
 
-**The test** is An image of the whole machine takes the copy back too. No store on that machine can outlast that, so put the copy on a volume that the image leaves out. One test shows it, and is expected to fail..
+**The test** is "names, notes, held requests, payouts' rows and the audit log outlast…", in `tests/gateway/details_outlast_a_restore.test.js`.

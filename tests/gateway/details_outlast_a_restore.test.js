@@ -1,7 +1,7 @@
 // What a gateway has answered outlasts a restore of its database, since its folder has a spare copy. An erasure reaches that too.
 
 import assert from "node:assert/strict";
-import { readFile, readdir, writeFile } from "node:fs/promises";
+import { readFile, readdir, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
@@ -10,7 +10,7 @@ import { startPair } from "./failover.js";
 import { Firm } from "./firms.js";
 import { beneficiaryOf, person } from "./partner_firms.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
-import { SETBACKS, whileStopped } from "./setbacks.js";
+import { SETBACKS, imageOf, loseSpare, whileStopped } from "./setbacks.js";
 
 const PHONE = "+254700000001";
 const usd = (from, to, amount, more) => ({ from, to, amount, asset: "USD", ...more });
@@ -78,6 +78,62 @@ describe("with a spare copy", { concurrency: 3 }, () => {
       assert.deepEqual(north.receiver.faults, []);
     });
   }
+
+  test("an entry that a kill kept from the copy leaves no gap in the restored audit log (bug 1068)", async (t) => {
+    const { north, backUp, get } = await open(t);
+    const restore = await backUp();
+    let forgetInFolder;
+    await whileStopped(north, async () => (forgetInFolder = await imageOf(north.dir)));
+    await north.ready();
+    await whileStopped(north, forgetInFolder);
+    const { entries } = await get("/v1/audit");
+    await restore();
+    assert.deepEqual([(await get("/v1/audit")).entries.slice(-entries.length), (await get("/v1/audit/check")).problems], [entries, []]);
+  });
+
+  test("an erasure takes no entries about others from a twin's copy, once they have new numbers (bug 1063)", async (t) => {
+    const { north, erase, inFolder, inDatabase } = await open(t, sqliteFile, 2);
+    const [putBack, [first, twin]] = [await north.database.dump(), north.gateways];
+    await north.send("PUT", "/v1/reviews/none/decision", { allow: false, note: "Keep this" }, { gateway: 1 });
+    await twin.kill();
+    await whileStopped({ gateways: [first] }, putBack);
+    await eventually("the log has gone on", () => north.addCustomer("ann"));
+    twin.start();
+    await north.ready();
+    await eventually("the entry is back", async () => (await inDatabase()).includes("Keep this"));
+    await erase("ann");
+    await eventually("both have erased", async () => (await north.database.query("SELECT 1 FROM spares WHERE erasures = 1")).length === 2);
+    assert.ok((await inFolder("twin/spare")).includes("Keep this"));
+  });
+
+  test("an erasure covers details that were put back from ledgers that the network gave up (bugs 1061 and 1070)", async (t) => {
+    const { north, erase, inDatabase } = await open(t);
+    await north.addCustomer("ann");
+    for (const [to, firm] of [["ann", "north"], ["eve", "east"]]) await north.settle("/v1/remittances", usd("shop", to, "1", { firm }));
+    await erase("ann");
+    await north.database.execute("UPDATE personal_details SET ledger = 1000000; UPDATE erased_details SET ledger = 1000000");
+    await erase("shop");
+    assert.doesNotMatch(await inDatabase(), /Corner/);
+  });
+
+  test("a gateway is not ready while it cannot write its copy (bug 1066)", async (t) => {
+    const { north } = await open(t);
+    const obstacle = join(north.dir, "spare");
+    await eventually("a file is in the folder's place", () => loseSpare(north).then(() => writeFile(obstacle, "")).then(() => true));
+    assert.equal((await north.send("PUT", "/v1/customers/ann", {})).body.code, "try_later");
+    assert.match((await north.send("GET", "/ready")).body.message, /spare copy/);
+    await rm(obstacle);
+    await north.ready();
+    await north.addCustomer("ann");
+  });
+
+  knownBug(1065, test)("names that are imported before the gateway has made its copy outlast a restore", async (t) => {
+    const { north, backUp, get } = await open(t);
+    const restore = await backUp();
+    await whileStopped(north, () => loseSpare(north).then(() => north.importCustomers(["ann,,Ann Lee"])));
+    await restore();
+    assert.equal((await get("/v1/customers/ann")).name, "Ann Lee");
+  });
 
   knownBug(1120, test)("a name outlasts an image of the machine, which has the copy too", async (t) => {
     const { north, backUp, get } = await open(t);
@@ -164,6 +220,9 @@ describe("with a spare copy", { concurrency: 3 }, () => {
       const { north, get, erase, inFolder, inDatabase } = await open(t, startDatabase, 2);
       const [putBack, [first, twin]] = [await north.database.dump(), north.gateways];
       for (const [id, name] of [["ann", "Secret"], ["bob", "Bob Brown"]]) await north.call("PUT", `/v1/customers/${id}`, { name }, { gateway: 1 });
+      // Only the first knows whose number this is (bug 1062).
+      await north.addCustomer("ann", { phone: PHONE });
+      await north.call("PUT", `/v1/customers/${PHONE}/controls`, { blocked: true }, { gateway: 1 });
       await twin.kill();
       await erase("ann");
       await whileStopped({ gateways: [first] }, putBack);
@@ -171,7 +230,7 @@ describe("with a spare copy", { concurrency: 3 }, () => {
       twin.start();
       await eventually("the twin has erased", async () => !(await inFolder("twin/spare")).includes("Secret"));
       assert.deepEqual([(await get("/v1/customers/bob")).name, await north.database.query("SELECT 1 FROM lost_details")], ["Bob Brown", []]);
-      assert.deepEqual((await inDatabase()).match(/Secret|Bob Brown/g), ["Bob Brown", "Bob Brown"]);
+      assert.deepEqual((await inDatabase()).match(/Secret|254700000001|Bob Brown/g), ["Bob Brown", "Bob Brown"]);
     });
   }
 });

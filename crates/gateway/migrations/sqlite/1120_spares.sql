@@ -3,6 +3,7 @@
 CREATE TABLE spare_receipts (id TEXT PRIMARY KEY) STRICT;
 CREATE TABLE spare_marks (source TEXT PRIMARY KEY, place INTEGER NOT NULL) STRICT;
 CREATE TABLE spares (id TEXT PRIMARY KEY, seen_ms INTEGER NOT NULL, erasures INTEGER NOT NULL) STRICT;
+CREATE TABLE moved_entries (hash TEXT PRIMARY KEY, sequence INTEGER NOT NULL) STRICT;
 CREATE TABLE owed_replays (id TEXT NOT NULL, last_id TEXT NOT NULL, PRIMARY KEY (id, last_id)) STRICT;
 CREATE TABLE erasure_times (customer TEXT PRIMARY KEY, close_time_ms INTEGER NOT NULL) STRICT;
 CREATE INDEX erasure_times_by_time ON erasure_times (close_time_ms);

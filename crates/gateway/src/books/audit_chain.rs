@@ -1,9 +1,7 @@
 //! Appending to the audit log's hash chain, and the file that says how far it has come.
 
-use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, Write};
-use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -23,7 +21,6 @@ pub const ENTRY: Key = Key {
     table: "audit",
     column: "sequence",
 };
-const PUT_BACK: &str = "put back earlier entries";
 const REDACTION: &str = "redaction";
 
 pub fn unchained(actor: &str, action: &str, detail: &Value) -> AuditEntry {
@@ -68,6 +65,8 @@ impl Chain {
         if_cut_short: IfCutShort,
     ) -> Result<Option<Vec<AuditEntry>>> {
         let mut known = self.anchor().unwrap_or_default();
+        // The spare copy also gets what twins have added, or what a crash kept from it, so that its chain has no gap.
+        let mut spared = Vec::new();
         // The lock is given up after each page, since a gateway that was idle may have many to follow.
         let (mut session, mut head) = loop {
             let mut session = self.database.transaction().await?;
@@ -75,7 +74,13 @@ impl Chain {
             let Some(anchor) = known.filter(|anchor| *anchor != head) else {
                 break (session, head);
             };
-            known = self.follow(anchor, &page_after(&mut session, anchor.0).await?);
+            let page = page_after(&mut session, anchor.0).await?;
+            known = self.follow(anchor, &page);
+            spared.extend(
+                page.into_iter()
+                    .filter(|_| known.is_some())
+                    .map(Spared::Audit),
+            );
             if known.is_none() && if_cut_short == IfCutShort::GiveBack {
                 return Ok(Some(entries));
             } else if known.is_none() {
@@ -86,57 +91,21 @@ impl Chain {
             if known.is_none_or(|reached| reached == head) {
                 break (session, head);
             }
-            session.commit().await?;
+            self.database
+                .commit_with_spare(session, &std::mem::take(&mut spared))
+                .await?;
         };
         for entry in &mut entries {
             self.link(&mut head, entry);
         }
         session.insert("audit", &entries).await?;
-        let spared = Vec::from_iter(entries.into_iter().map(Spared::Audit));
+        spared.extend(entries.into_iter().map(Spared::Audit));
         self.database.commit_with_spare(session, &spared).await?;
         self.set_anchor(head);
         Ok(None)
     }
 
-    /// Adds those of `entries` that the log lacks, and returns their new numbers. Each gets its old place and hash if the log
-    /// ends just before that. The others follow an entry that says so, with their old times.
-    pub async fn put_back(
-        &self,
-        session: &mut Session,
-        mut entries: Vec<AuditEntry>,
-    ) -> Result<Option<RangeInclusive<u64>>> {
-        if entries.is_empty() {
-            return Ok(None);
-        }
-        let mut head = lock_end(session).await?;
-        let (first, sequences) = (head.0 + 1, entries.iter().map(|it| it.sequence).collect());
-        let present: Vec<AuditEntry> = session.select(ENTRY, sequences).await?;
-        let present = HashSet::<_>::from_iter(present.iter().map(|it| it.hash));
-        entries.retain(|it| !present.contains(&it.hash));
-        entries.sort_by_key(|it| it.sequence);
-        let (mut placed, mut moved) = (Vec::new(), Vec::new());
-        for entry in entries {
-            if self.is_true(&head.1, &entry) {
-                head = (entry.sequence, entry.hash);
-                placed.push(entry);
-            } else {
-                moved.push(entry);
-            }
-        }
-        if !moved.is_empty() {
-            moved.insert(
-                0,
-                unchained(GATEWAY, PUT_BACK, &json!({ "entries": moved.len() })),
-            );
-        }
-        for entry in &mut moved {
-            self.link(&mut head, entry);
-        }
-        session.insert("audit", &[placed, moved].concat()).await?;
-        Ok(Some(first..=head.0).filter(|it| !it.is_empty()))
-    }
-
-    fn link(&self, head: &mut Anchor, entry: &mut AuditEntry) {
+    pub fn link(&self, head: &mut Anchor, entry: &mut AuditEntry) {
         entry.sequence = head.0 + 1;
         entry.hash = self.hash(&head.1, entry);
         *head = (entry.sequence, entry.hash);
@@ -224,7 +193,7 @@ impl Chain {
 }
 
 /// The last entry. No other transaction adds one until this one ends.
-async fn lock_end(session: &mut Session) -> Result<Anchor> {
+pub async fn lock_end(session: &mut Session) -> Result<Anchor> {
     let lock = session.either("SELECT 1 FROM pg_advisory_xact_lock(5526093)", "SELECT 1");
     session.execute(lock, vec![]).await?;
     let sql = "SELECT * FROM audit ORDER BY sequence DESC LIMIT 1";

@@ -10,6 +10,7 @@ mod alarms;
 mod audit;
 mod audit_chain;
 mod audit_log;
+mod audit_mending;
 mod backlog;
 mod batcher;
 mod contact;

@@ -67,6 +67,9 @@ impl Books {
         if millis(self.database.freshness().silence()) > MAX_LAG_MS {
             return Err(ErrorCode::TryLater.because("none of this gateway's `nodes` answers"));
         }
+        if self.database.spare().has_failed() {
+            return Err(ErrorCode::TryLater.because("this gateway cannot write its spare copy"));
+        }
         match needed {
             Needed::Nothing => Ok(()),
             Needed::Ledger(ledger) if ledger <= head.last.sequence => Ok(()),

@@ -13,7 +13,7 @@ use serde_json::json;
 use super::audit_chain::Chain;
 use super::spared::{self, Spared};
 use super::{details, erasure_rows};
-use crate::database::spare::{Batch, Mark};
+use crate::database::spare::{Batch, Mark, fit_in_memory};
 use crate::database::{Database, DatabaseError, Key, Result, Session};
 
 const RECEIPT: Key = Key {
@@ -66,7 +66,7 @@ impl PuttingBack {
     /// Returns whether there may be more.
     async fn advance(&self, session: &mut Session) -> Result<bool> {
         let mut batches = self.unmarked(session).await?;
-        let has_more = batches.len() == BATCHES_AT_ONCE;
+        let has_more = (batches.len() == BATCHES_AT_ONCE) | fit_in_memory(&mut batches);
         let ends = BTreeMap::from_iter(batches.iter().map(|it| (it.source.clone(), it.place)));
         // An insert waits for a transaction that is just committing the same receipt.
         let sql = format!(

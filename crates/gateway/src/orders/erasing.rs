@@ -19,6 +19,7 @@ impl Orders {
         let (since, row) = self.books.existing_customer(id).await?;
         let id = id_or_phone(id)?;
         if row.profile.details.is_some() || !self.books.is_being_erased(&id).await? {
+            self.books.date_details_by(&id, since).await?;
             let change = Change::Erasure(id.clone());
             match self
                 .ask(Request::Change { change, since }, &grounds(token))

@@ -73,12 +73,15 @@ pub async fn forget_those_of_lost_ledgers(session: &mut Session, spare: &Spare) 
         .forget_erasures_after(read_head(session).await?.last.sequence)
         .await?;
     let last = "(SELECT ledger FROM posted_head)";
+    // They count as erased, so that spare copies drop their details too.
+    let gone = "FROM former_rows AS former WHERE source = 'posted_customers'
+        AND NOT EXISTS (SELECT 1 FROM posted_customers AS present WHERE present.id = former.id)";
     let sql = format!(
         "DELETE FROM finished_erasures WHERE ledger > {last}; DELETE FROM erasure_bounds;
          UPDATE personal_details SET ledger = {last} WHERE ledger > {last};
-         DELETE FROM personal_details WHERE customer IN (
-             SELECT id FROM former_rows AS former WHERE source = 'posted_customers'
-             AND NOT EXISTS (SELECT 1 FROM posted_customers AS present WHERE present.id = former.id))"
+         UPDATE erased_details SET ledger = {last} WHERE ledger > {last};
+         DELETE FROM personal_details WHERE customer IN (SELECT id {gone});
+         INSERT INTO finished_erasures SELECT id, 0 {gone} ON CONFLICT DO NOTHING"
     );
     session.script(&sql).await.map(drop)
 }
@@ -89,6 +92,23 @@ impl Books {
         let mut session = self.database.read().await?;
         let found = session.first::<()>(sql, vec![customer.as_str().into()]);
         Ok(found.await?.is_some() || self.is_in_a_spare(&mut session, customer).await?)
+    }
+
+    /// Call it before an erasure is recorded. Details that a spare copy has put back may be from ledgers that a restart of the
+    /// network gave up, and would seem later than the erasure.
+    pub async fn date_details_by(&self, customer: &Text, ledger: u64) -> Result<()> {
+        let mut session = self.database.write().await?;
+        for (table, column) in [
+            ("personal_details", "customer"),
+            ("personal_details", "other_customer"),
+            ("erased_details", "customer"),
+        ] {
+            let sql = format!("UPDATE {table} SET ledger = $2 WHERE {column} = $1 AND ledger > $2");
+            session
+                .execute(&sql, vec![customer.as_str().into(), ledger.into()])
+                .await?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn finish_erasures(self: Arc<Self>) -> Infallible {

@@ -1,15 +1,15 @@
 //! Carrying out erasures in the spare copy. Once one is finished in the database, the copy takes over what that has left.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
 use trellis_ledger::Hash;
 
-use crate::books::audit_chain::{Chain, ENTRY};
+use crate::books::audit_chain::{Chain, lock_end};
 use crate::books::details::{self, ERASED_ID};
 use crate::books::details_row::ErasedRow;
 use crate::books::putting_back::{PuttingBack, marks};
 use crate::books::spared::{self, Spared};
-use crate::database::spare::{Batch, Erasure};
+use crate::database::spare::{Batch, Erasure, fit_in_memory};
 use crate::database::{Database, DatabaseError, Result, Session};
 use crate::model::AuditEntry;
 
@@ -33,7 +33,8 @@ pub async fn scrub(putting_back: &PuttingBack) -> Result<u64> {
     if missed.is_empty() {
         return Ok(finished);
     }
-    // It waits for the batches that are being written.
+    // These wait for the batches that are being written, which may have entries as they were before.
+    lock_end(&mut database.transaction().await?).await?;
     spare.own().await?;
     let last = spare.ends().await?.iter().map(|it| it.place).max();
     putting_back.finish().await?;
@@ -45,9 +46,10 @@ pub async fn scrub(putting_back: &PuttingBack) -> Result<u64> {
     };
     let mut after = 0;
     loop {
-        let page = spare
+        let mut page = spare
             .between(after, last.unwrap_or_default(), BATCHES_AT_ONCE)
             .await?;
+        fit_in_memory(&mut page);
         let Some(end) = page.last() else { break };
         after = end.place;
         pass.go_through(&page).await?;
@@ -85,8 +87,8 @@ impl Pass<'_> {
         for ((place, text), items) in texts.into_iter().zip(parsed) {
             let items = Vec::from_iter(items.into_iter().filter_map(|it| self.as_left(it, &left)));
             let scrubbed = serde_json::to_string(&items)?;
-            if scrubbed != text {
-                spare.rewrite(place, scrubbed).await?;
+            if scrubbed != text.trim_end() {
+                spare.rewrite(place, text.len(), scrubbed).await?;
             }
         }
         Ok(())
@@ -104,34 +106,21 @@ impl Pass<'_> {
             return Err(DatabaseError::Behind);
         }
         let hashes = Vec::from_iter(items.iter().filter_map(|it| self.concerned(it)));
-        let sequences = BTreeSet::from_iter(
-            items
-                .iter()
-                .filter_map(|it| match it {
-                    Spared::Audit(entry) => {
-                        Some([entry.sequence.saturating_sub(1), entry.sequence])
-                    }
-                    _ => None,
-                })
-                .flatten(),
-        );
+        let entries = Vec::from_iter(items.iter().filter_map(|it| match it {
+            Spared::Audit(entry) => Some(entry),
+            _ => None,
+        }));
         let sql = "erasures JOIN finished_erasures USING (customer, ledger)";
-        if !sequences.is_empty() && session.has_rows(sql).await? {
+        if !entries.is_empty() && session.has_rows(sql).await? {
             // Entries that were put back late are still being redacted.
             return Err(DatabaseError::Behind);
         }
-        let mut entries: Vec<AuditEntry> = session.select(ENTRY, Vec::from_iter(sequences)).await?;
-        // Or else a forged entry would be put back as a true one.
-        let links = HashMap::<_, _>::from_iter(entries.iter().map(|it| (it.sequence + 1, it.hash)));
-        entries.retain(|it| {
-            self.chain
-                .is_true(&links.get(&it.sequence).copied().unwrap_or_default(), it)
-        });
+        let entries = self.chain.find(&mut session, entries).await?;
         let erased: Vec<ErasedRow> = session.select(ERASED_ID, hashes.clone()).await?;
         Ok(Left {
             kept: details::kept_of(&mut session, hashes).await?,
             erased: erased.into_iter().map(|it| (it.id, it)).collect(),
-            entries: entries.into_iter().map(|it| (it.hash, it)).collect(),
+            entries,
         })
     }
 
@@ -154,7 +143,11 @@ impl Pass<'_> {
 
     fn as_left(&self, item: Spared, left: &Left) -> Option<Spared> {
         match (self.concerned(&item), item) {
-            (_, Spared::Audit(it)) => left.entries.get(&it.hash).cloned().map(Spared::Audit),
+            (_, Spared::Audit(it)) => {
+                let logged = left.entries.get(&it.hash)?;
+                let is_same = (&logged.action, &logged.detail) == (&it.action, &it.detail);
+                Some(Spared::Audit(if is_same { it } else { logged.clone() }))
+            }
             (Some(id), _) if !left.kept.contains(&id) => {
                 left.erased.get(&id).cloned().map(Spared::Erased)
             }

@@ -33,6 +33,9 @@ impl Books {
         };
         let prune = async {
             loop {
+                if self.database.spare().has_failed() {
+                    report(self.own_spare().await);
+                }
                 if report(self.database.spare().prune(most_bytes).await) != Some(true) {
                     sleep(POLL).await;
                 }

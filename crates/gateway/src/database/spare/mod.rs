@@ -9,7 +9,7 @@ mod tests;
 
 use std::collections::HashSet;
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use serde::Serialize;
 use trellis_books::{DAY_MS, Id};
@@ -24,11 +24,15 @@ const PLACES_IN_A_MS: u64 = 1_000;
 const KEEP_MS: u64 = 30 * DAY_MS;
 /// So that payments get their turn in between.
 const BATCHES_IN_A_PRUNING: u64 = 64;
+const BYTES_AT_ONCE: i64 = 32 << 20;
+const BATCHES: &str =
+    "SELECT batches.*, octet_length(text) AS bytes FROM batches CROSS JOIN bodies ON id = body";
 const BLANK: &str = "UPDATE bodies SET text = printf('%*s', octet_length(text), '')";
 
 pub struct Spare {
     file: SpareFile,
     source: String,
+    has_failed: AtomicBool,
 }
 
 /// How far one source has come.
@@ -46,6 +50,7 @@ pub struct Batch {
     pub source: String,
     /// Its transaction left this in the database.
     pub receipt: String,
+    pub bytes: i64,
 }
 
 #[derive(PartialEq, Eq, Hash, Serialize, sqlx::FromRow)]
@@ -53,6 +58,16 @@ pub struct Erasure {
     pub customer: String,
     #[sqlx(try_from = "Cell")]
     pub ledger: u64,
+}
+
+/// Leaves as many of the first `batches` as may be in memory at once. Returns whether there were more.
+pub fn fit_in_memory(batches: &mut Vec<Batch>) -> bool {
+    let (count, mut bytes) = (batches.len(), 0);
+    batches.retain(|it| {
+        bytes += it.bytes;
+        bytes - it.bytes < BYTES_AT_ONCE
+    });
+    batches.len() < count
 }
 
 /// SQL that adds the text `$1`.
@@ -68,6 +83,7 @@ impl Spare {
     pub fn at(path: PathBuf) -> Spare {
         Spare {
             file: SpareFile::at(path),
+            has_failed: false.into(),
             source: Id(rand::random()).to_string(),
         }
     }
@@ -75,7 +91,14 @@ impl Spare {
     /// For a gateway. It fails unless the file can be written.
     pub async fn own(&self) -> Result<()> {
         self.file.is_own.store(true, Relaxed);
-        self.execute("PRAGMA user_version = 1", vec![]).await
+        self.execute("PRAGMA user_version = 1", vec![]).await?;
+        self.has_failed.store(false, Relaxed);
+        Ok(())
+    }
+
+    /// Whether a batch could not be written, since it was last [owned](Spare::own).
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(Relaxed)
     }
 
     /// Returns once the batch is on disk. A command goes on without, since an auditor may be allowed only to read the folder.
@@ -90,7 +113,7 @@ impl Spare {
                 tracing::warn!(%error, "only the database has what this command writes");
                 Ok(())
             }
-            appended => appended,
+            appended => appended.inspect_err(|_| self.has_failed.store(true, Relaxed)),
         }
     }
 
@@ -105,7 +128,7 @@ impl Spare {
 
     /// The next batches of that source.
     pub async fn after(&self, mark: &Mark, most: usize) -> Result<Vec<Batch>> {
-        let sql = "SELECT * FROM batches WHERE source = $1 AND place > $2 ORDER BY place LIMIT $3";
+        let sql = &format!("{BATCHES} WHERE source = $1 AND place > $2 ORDER BY place LIMIT $3");
         let params = vec![
             (&*mark.source).into(),
             mark.place.into(),
@@ -116,7 +139,7 @@ impl Spare {
 
     /// The next batches of all sources.
     pub async fn between(&self, after: u64, last: u64, most: u64) -> Result<Vec<Batch>> {
-        let sql = "SELECT * FROM batches WHERE place > $1 AND place <= $2 ORDER BY place LIMIT $3";
+        let sql = &format!("{BATCHES} WHERE place > $1 AND place <= $2 ORDER BY place LIMIT $3");
         self.query(sql, vec![after.into(), last.into(), most.into()])
             .await
     }
@@ -129,8 +152,17 @@ impl Spare {
         self.query(sql, vec![Param::Integers(places)]).await
     }
 
-    /// The old text is still in the file's log, until [`Spare::note_scrubbed`].
-    pub async fn rewrite(&self, place: i64, text: String) -> Result<()> {
+    /// The old text is still in the file's log, until [`Spare::note_scrubbed`]. A new one that does not fit into its `room` gets
+    /// half as much again, so that many erasures do not fill the file.
+    pub async fn rewrite(&self, place: i64, room: usize, mut text: String) -> Result<()> {
+        let spaces = room.checked_sub(text.len());
+        text += &" ".repeat(spaces.unwrap_or(text.len() / 2));
+        if spaces.is_some() {
+            let sql = format!(
+                "UPDATE bodies SET text = $1 WHERE id = (SELECT body FROM batches WHERE place = {place})"
+            );
+            return self.execute(&sql, vec![Param::Text(text)]).await;
+        }
         let sql = format!(
             "{BLANK} WHERE id = (SELECT body FROM batches WHERE place = {place});
              {}; UPDATE batches SET body = last_insert_rowid() WHERE place = {place};

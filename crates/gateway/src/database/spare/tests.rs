@@ -55,3 +55,16 @@ async fn a_command_leaves_no_details_in_a_folder_where_no_gateway_runs() {
     spare.append("", "Ann".into()).await.unwrap();
     assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
 }
+
+#[tokio::test]
+async fn many_erasures_in_one_batch_push_nothing_out() {
+    let folder = tempfile::tempdir().unwrap();
+    let spare = owned(&folder).await;
+    spare.append("", "x".repeat(100_000)).await.unwrap();
+    for length in (99_980..100_000).chain(100_001..100_020) {
+        let (place, text) = texts(&spare).await.remove(0);
+        (spare.rewrite(place, text.len(), "y".repeat(length)).await).unwrap();
+    }
+    assert!(!spare.prune(400_000).await.unwrap());
+    assert_eq!(texts(&spare).await[0].1.trim_end(), "y".repeat(100_019));
+}

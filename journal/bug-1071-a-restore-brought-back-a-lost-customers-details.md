@@ -1,0 +1,11 @@
+# Bug 1071: a restore brought back details of a customer who no longer exists (partly open)
+
+**Found by** an independent test of [the spare copy](the-spare-copy.md). No release had the copy.
+
+**How it showed.** A customer existed only in ledgers that were given up. A rebuild deleted her details, a later restore put them back, and her erasure got `not_found`.
+
+**The cause.** The rebuild did not reach the copy.
+
+**The fix.** It notes such customers as erased, so each gateway drops their details from its copy. A firm that restores in place of a rebuild still gets them back. It can create the customer again, and erase it.
+
+**The test** is still to be written.
