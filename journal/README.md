@@ -622,6 +622,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1065](bug-1065-an-early-import-is-not-in-the-copy.md) | An import before the first start is not in the copy (open) |
 | [1066](bug-1066-a-full-spare-disk-passed-ready.md) | A gateway that could not write its copy passed `/ready` |
 | [1068](bug-1068-a-kill-left-a-gap-in-the-copy.md) | A kill left a gap in the copy |
+| [1069](bug-1069-a-large-copy-was-never-put-back.md) | A large spare copy was never put back |
 | [1071](bug-1071-a-restore-brought-back-a-lost-customers-details.md) | A restore brought back details of a customer who no longer exists (partly open) |
 | [1120](bug-1120-a-restore-loses-details.md) | A restore lost personal details that were answered |
 | [1121](bug-1121-webhooks-changed-after-a-restore.md) | Webhooks changed after a restore |

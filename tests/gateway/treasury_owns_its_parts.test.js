@@ -8,7 +8,7 @@ import { Firm } from "./firms.js";
 import { outcome, speakAs } from "./partner_firms.js";
 import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
 import { CENT, randomHex } from "./rival.js";
-import { SETBACKS, whileStopped } from "./setbacks.js";
+import { SETBACKS, loseSpare, whileStopped } from "./setbacks.js";
 
 const ORDERS = "/v1/treasury/orders";
 /** Each firm's screening service refuses a credit of its amount. */
@@ -106,7 +106,7 @@ for (const [who, restored] of [["the issuer has", () => [issuer]], ["both firms 
     const screening = t.mock.method(issuer.receiver, "screen", ({ type }) => (type === "credit.proposed" ? 500 : { verdict: "allow" }));
     const order = await once(await place("redemption"), ({ status }) => status === "awaiting_issuer");
     const { entry } = await creditFor(issuer, order);
-    await whileStopped({ gateways: restored().flatMap(({ gateways }) => gateways) }, () => Promise.all(backups.map((putBack) => putBack())));
+    await whileStopped({ gateways: restored().flatMap(({ gateways }) => gateways) }, () => Promise.all([...backups.map((putBack) => putBack()), ...restored().map(loseSpare)]));
     screening.mock.restore();
     // Nobody can say any more who sent it, so no service can screen it.
     if (backups.length > 1) {

@@ -68,3 +68,19 @@ async fn many_erasures_in_one_batch_push_nothing_out() {
     assert!(!spare.prune(400_000).await.unwrap());
     assert_eq!(texts(&spare).await[0].1.trim_end(), "y".repeat(100_019));
 }
+
+#[test]
+fn a_step_takes_few_large_batches_but_never_none() {
+    for (bytes, taken) in [(1_000, 9), (BYTES_AT_ONCE / 4, 4), (2 * BYTES_AT_ONCE, 1)] {
+        let mut batches = Vec::from_iter((0..9).map(|place| Batch {
+            place,
+            source: String::new(),
+            receipt: String::new(),
+            bytes,
+        }));
+        assert_eq!(
+            (fit_in_memory(&mut batches), batches.len()),
+            (taken < 9, taken)
+        );
+    }
+}
