@@ -6,7 +6,7 @@
 
 **The cause.** `pay` returned any recorded outcome.
 
-**The fix.** A record counts the restarts that the wallet had been given. If it has more now, it sends the same bytes again, and records that answer.
+**The fix.** A record names the restarts that came before its outcome. If the wallet has any other, it sends the same bytes again, and records what two nodes answer.
 
 **The cost.** One more submission, the first time that an older key is asked for. It needs a node that remembers the payment.
 

@@ -4,12 +4,12 @@ import type { LargestOutputs, Outcome } from "./api.js";
 import { TrellisError, check } from "./error.js";
 import { Guard, type Role } from "./guard.js";
 import type { History } from "./history.js";
-import type { PaymentRecord } from "./journal.js";
 import { addressOf } from "./keys.js";
 import type { Network } from "./network.js";
 import { PATIENCE_MS } from "./nodes.js";
 import type { Output } from "./payment.js";
 import { type Choice, type Coin, NONE_UNLISTED, Purse, type Reservation, totalOf } from "./purse.js";
+import type { FullRecord } from "./records.js";
 import type { Standing } from "./standing.js";
 
 /** Money that others paid in is noticed this often, and whenever the wallet is short. */
@@ -33,8 +33,8 @@ export interface Reserved {
 /** A payment that is signed and reserved, and that nobody has seen or recorded. */
 interface Follower {
   name: string;
-  record: PaymentRecord;
-  onLed(leader: string): void;
+  record: FullRecord;
+  onLed(leader?: string): void;
 }
 
 /** What an account needs of its wallet. */
@@ -86,10 +86,13 @@ export class Account {
     return this.#inTurn(() => this.#reserve(want).finally(() => this.#waiting--));
   }
 
-  /** Leaves a signed payment to the next leader, and gives that one's name. After an error, no leader has it or will. */
-  async follow(name: string, record: PaymentRecord): Promise<string> {
+  /**
+   * Leaves a signed payment to the next leader, and gives that one's name, or none if its own input has become the baton. After
+   * an error, no leader has it or will.
+   */
+  async follow(name: string, record: FullRecord): Promise<string | undefined> {
     let follower!: Follower;
-    const led = new Promise<string>((onLed) => this.followers.add((follower = { name, record, onLed })));
+    const led = new Promise<string | undefined>((onLed) => this.followers.add((follower = { name, record, onLed })));
     this.#wake();
     // By this turn the orders that were waiting have had theirs. If none has led, the baton goes alone.
     const escort = async () => {
@@ -167,7 +170,13 @@ export class Account {
     if (this.#isDoubted || performance.now() >= this.#listAgainAtMs) await this.#list();
     const [wakes, hasLooked] = [this.#wakes, this.#hasLooked];
     this.#hasLooked = false;
-    return { expiryMs, wakes, role: await this.guard.role(this.least, hasLooked) };
+    const awaitsALeader = (output: number) =>
+      [...this.followers].some(({ record }) => record.coins.some(({ number }) => number === output));
+    const role = await this.guard.role(this.least, hasLooked, awaitsALeader);
+    for (const follower of role.baton ? [] : this.followers) {
+      if (this.guard.isAmong(follower.record.coins) && this.followers.delete(follower)) follower.onLed();
+    }
+    return { expiryMs, wakes, role };
   }
 
   async #awaitChange({ kind }: Role, wakes: number): Promise<void> {

@@ -3,9 +3,10 @@
 
 import { concatBytes } from "@noble/hashes/utils.js";
 import { type Answer, type ApiError, type Outcome, outcomeOf } from "./api.js";
+import { UnknownRestart } from "./error.js";
 import { Hedging } from "./hedging.js";
 import { fateByInputs, forgotten } from "./lapse.js";
-import { type Node, type Nodes, Refusal, isForGood, sleep, unavailable } from "./nodes.js";
+import { type Node, type Nodes, PATIENCE_MS, Refusal, isForGood, sleep, unavailable } from "./nodes.js";
 import type { Notary, Tally } from "./notary.js";
 import { decodePayment, paymentId } from "./payment.js";
 
@@ -26,6 +27,7 @@ interface Parcel {
   /** The URLs of the nodes that have called it `unknown`. */
   unknownAt: Set<string>;
   tally: Tally;
+  beganMs: number;
 }
 
 export class Courier {
@@ -41,9 +43,17 @@ export class Courier {
   ) {}
 
   /** Sends the same bytes to one node after another until the notary believes a final answer, however long that takes. */
-  deliver(bytes: Uint8Array): Promise<Outcome> {
+  deliver(bytes: Uint8Array, mayBeGivenUp = false): Promise<Outcome> {
     return new Promise((resolve, reject) => {
-      this.#queue.push({ bytes, resolve, reject, refusals: new Map(), unknownAt: new Set(), tally: new Map() });
+      this.#queue.push({
+        bytes,
+        resolve,
+        reject,
+        refusals: new Map(),
+        unknownAt: new Set(),
+        tally: { words: new Map(), mayBeGivenUp },
+        beganMs: performance.now(),
+      });
       if (!this.#isSending) void this.#drain();
     });
   }
@@ -129,6 +139,9 @@ export class Courier {
     const queues = this.#weighing.get(node.url) ?? Array(RECEIPTS_AT_ONCE).fill(Promise.resolve());
     const weighed = queues[0].then(weigh).catch((doubt: unknown) => {
       if (isForGood(doubt)) parcel.refusals.set(node.url, doubt);
+      // The other nodes may be those that the restart left out.
+      const isHopeless = doubt instanceof UnknownRestart && performance.now() > parcel.beganMs + PATIENCE_MS;
+      if (isHopeless && open.delete(parcel)) parcel.reject(doubt);
     });
     this.#weighing.set(node.url, [...queues.slice(1), weighed]);
     return weighed;

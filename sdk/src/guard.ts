@@ -38,18 +38,20 @@ export class Guard {
   }
 
   /** For the payer whose turn it is. Unless the payer before `hasLooked`, it makes sure that the history has nothing new. */
-  async role(least: bigint, hasLooked: boolean): Promise<Role> {
+  async role(least: bigint, hasLooked: boolean, awaitsALeader: (output: number) => boolean): Promise<Role> {
     const before = this.#baton.coin;
     if (before && this.purse.isTaken(before.number)) return { kind: "waiting" };
     const also = { isThorough: !before || BigInt(before.amount) < least, oldestOf: before ? undefined : this.asset };
     const oldest = before && hasLooked ? [] : (await this.#check(also)).oldest;
-    const first = oldest.find(({ number }) => !this.purse.isTaken(number));
+    const first = oldest.find(({ number }) => !this.purse.isLatelySpent(number));
+    // A copy of the journal would take that output, whoever has reserved it here.
+    if (first && this.purse.isTaken(first.number) && !awaitsALeader(first.number)) return { kind: "waiting" };
     if (first && !this.#baton.coin) {
       this.#baton.coin = { number: first.number, amount: `${BigInt(first.amount)}` };
       await this.standing.save();
     }
     const { coin } = this.#baton;
-    if (!coin) return before ? this.role(least, false) : { kind: "empty_handed" };
+    if (!coin) return before ? this.role(least, false, awaitsALeader) : { kind: "empty_handed" };
     if (this.purse.isTaken(coin.number)) return { kind: "waiting" };
     return { kind: "with", baton: { number: coin.number, amount: BigInt(coin.amount) } };
   }

@@ -12,18 +12,12 @@ export interface PaymentRecord {
   /** Another party has yet to sign, so this wallet cannot send it, and only watches for it. */
   isHalfSigned: boolean;
   outcome?: Outcome;
-  /** How many restarts of the network the wallet had been given when it learned the outcome. */
-  restarts?: number;
-  /** The key of the payment that must be confirmed before anyone sees this one. */
-  leader?: string;
-  /** Until it has an outcome: the records that have it as their leader, so that one write holds them all. */
-  followers?: [string, PaymentRecord][];
 }
 
 /**
  * Where one wallet keeps every payment that it has signed, by idempotency key. It can be a table in your own database.
  * Only one wallet may use it at a time. A confirmed payment gets a second record, without its bytes, under its id.
- * One more record, `standing`, has JSON in place of a payment's bytes.
+ * Some records, such as `standing`, have JSON in place of a payment's bytes.
  */
 export interface Journal {
   get(key: string): Promise<PaymentRecord | undefined>;

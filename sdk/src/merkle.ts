@@ -15,3 +15,13 @@ export function followPath(start: Hex, index: number, count: number, path: Hex[]
   }
   return used === path.length ? current : undefined;
 }
+
+/** A node without a sibling moves up a level unchanged. */
+export function rootOf(leaves: Hex[]): Hex | undefined {
+  if (leaves.length <= 1) return leaves[0];
+  const above = (_: unknown, place: number) => {
+    const [left, right] = [leaves[2 * place]!, leaves[2 * place + 1]];
+    return right ? hash("merkle-node", hex.decode(left + right)) : left;
+  };
+  return rootOf(Array.from({ length: Math.ceil(leaves.length / 2) }, above));
+}

@@ -53,8 +53,6 @@ export class Network {
     readonly nodes: Nodes,
     readonly notary: Notary,
     private readonly verifier: Verifier,
-    /** How many restarts of the network it was given. */
-    readonly restarts: number,
     private readonly mapStore?: MapStore,
   ) {
     this.courier = new Courier(nodes, notary);
@@ -80,7 +78,6 @@ export class Network {
       nodes,
       new Notary(genesis, nodes, relyingOn("")),
       relyingOn(firm),
-      restarts?.length ?? 0,
       mapStore,
     );
   }
@@ -265,8 +262,8 @@ export class Network {
   }
 
   /** The fate of a payment that someone else may or may not send. */
-  async watch(id: Hex, payment: Payment): Promise<Outcome> {
-    const [forgottenAt, tally]: [Set<string>, Tally] = [new Set(), new Map()];
+  async watch(id: Hex, payment: Payment, mayBeGivenUp = false): Promise<Outcome> {
+    const [forgottenAt, tally]: [Set<string>, Tally] = [new Set(), { words: new Map(), mayBeGivenUp }];
     const look = async (node: Node): Promise<Outcome | undefined> => {
       const fate = await fateByInputs(node, payment);
       const answer = await node.get<Answer>(`/v1/payments/${id}`);

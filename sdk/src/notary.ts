@@ -5,23 +5,43 @@
 
 import type { Outcome } from "./api.js";
 import type { Hex } from "./codec.js";
+import { confirmationsIn } from "./confirmations.js";
 import { UnknownRestart, check } from "./error.js";
 import { type Genesis, networkOf } from "./genesis.js";
 import { updateMap } from "./maps.js";
 import { type Node, type Nodes, Refusal } from "./nodes.js";
 import type { Payment } from "./payment.js";
-import { type Receipt, type Verifier, headerHash, paymentIn } from "./receipt.js";
+import { type Header, type Receipt, type Verifier, headerHash, paymentIn } from "./receipt.js";
 
-/** By URL, what the nodes have said of one payment. */
-export type Tally = Map<string, Outcome>;
+/** What the nodes have said of one payment. */
+export interface Tally {
+  /** By URL. */
+  words: Map<string, Outcome>;
+  /** A restart may have given it up. Its old receipt would still hold, so that takes witnesses too. */
+  mayBeGivenUp: boolean;
+}
+
+/** A receipt costs about as much as this many payments in a ledger's list. */
+const LISTED_PER_RECEIPT = 50;
+const FEW_RECEIPTS = 4;
+const LEDGERS_KEPT = 16;
+
+/** A ledger whose seals have held. Its payments share that check. */
+interface Sealed {
+  header: Header;
+  hash: Hex;
+  receipts: number;
+  /** All its payments, once they are cheaper than more receipts. They are asked of the node at `url`. */
+  all?: { url: string; firstOutputs: Promise<Map<Hex, number> | undefined> };
+}
 
 export class Notary {
   readonly witnesses: number;
   readonly network: Hex;
   /** Whether a node has been asked for changes of the trust map, since anything last hinted at one. */
   #isCurrent = false;
-  /** The last header whose seals held. The payments of one ledger share that check. */
-  #sealed: Hex | undefined;
+  /** By sequence, oldest first. */
+  readonly #sealed = new Map<number, Sealed>();
 
   /** `verifier` should rely on no firm in particular, so that a wallet can pay while its own firm is stalled. */
   constructor(
@@ -33,26 +53,44 @@ export class Notary {
     this.witnesses = Math.min(Math.max(1, genesis.charter.safety_margin) + 1, nodes.round().length);
   }
 
+  /** The restarts that it has seen take effect, by the maps that they halted. */
+  get crossed(): Hex[] {
+    return [...this.verifier.crossed()];
+  }
+
+  hasRestartsBeyond(crossed: Hex[]): boolean {
+    return this.verifier.restarts.some(({ map }) => !crossed.includes(map));
+  }
+
   /** Takes a node's word for the fate of payment `id`. Throws unless a receipt or enough nodes bear it out. */
-  async weigh(tally: Tally, node: Node, id: Hex, word: Outcome): Promise<Outcome> {
-    tally.set(node.url, word);
-    const agreeing = () => [...tally.values()].filter((other) => areAlike(word, other)).length;
-    if (word.status !== "confirmed") {
-      if (agreeing() >= this.witnesses) return word;
-      throw new Refusal({
-        code: "unwitnessed",
-        retry: false,
-        message: `too few other nodes bear out its answer "${word.status}"`,
-      });
-    }
+  async weigh({ words, mayBeGivenUp }: Tally, node: Node, id: Hex, word: Outcome): Promise<Outcome> {
+    words.set(node.url, word);
+    const agreeing = () => [...words.values()].filter((other) => areAlike(word, other)).length;
     try {
-      const { receipt } = await this.receipt(node, id, word.ledger);
-      return { status: "confirmed", ledger: receipt.header.sequence, first_output: receipt.first_output };
+      const outcome = word.status === "confirmed" ? await this.#prove(node, id, word.ledger) : word;
+      if ((word.status === "confirmed" && !mayBeGivenUp) || agreeing() >= this.witnesses) return outcome;
     } catch (doubt) {
       // An only node is its own witness just where no honest node could give a proof that this wallet can check.
       if (agreeing() >= Math.max(this.witnesses, doubt instanceof UnknownRestart ? 1 : 2)) return word;
       throw doubt;
     }
+    throw new Refusal({
+      code: "unwitnessed",
+      retry: false,
+      message: `too few other nodes bear out its answer "${word.status}"`,
+    });
+  }
+
+  async #prove(node: Node, id: Hex, ledger: number): Promise<Outcome> {
+    const sealed = this.#sealed.get(ledger);
+    if (sealed && sealed.receipts >= Math.max(FEW_RECEIPTS, sealed.header.confirmed_count / LISTED_PER_RECEIPT)) {
+      sealed.all ??= { url: node.url, firstOutputs: confirmationsIn(node, sealed.header).catch(() => undefined) };
+      // No node waits for a list that another is slow to give.
+      const first_output = sealed.all.url === node.url ? (await sealed.all.firstOutputs)?.get(id) : undefined;
+      if (first_output !== undefined) return { status: "confirmed", ledger, first_output };
+    }
+    const { receipt } = await this.receipt(node, id, ledger);
+    return { status: "confirmed", ledger: receipt.header.sequence, first_output: receipt.first_output };
   }
 
   /** The node's proof that `ledger` has applied the payment `id`. */
@@ -63,10 +101,15 @@ export class Notary {
       const { receipt } = await node.get<{ receipt: Receipt }>(path);
       const [proved, header] = [paymentIn(this.network, receipt), headerHash(receipt.header)];
       check(proved.id === id, "unproved", "its receipt is for another payment");
-      if (header !== this.#sealed) {
+      let sealed = this.#sealed.get(receipt.header.sequence);
+      if (sealed?.hash !== header) {
         check(this.verifier.isConvincedBy(receipt), "unproved", "its receipt has too few seals");
-        [this.#sealed, this.#isCurrent] = [header, this.verifier.hasMapOf(receipt.header)];
+        this.#sealed.set(receipt.header.sequence, (sealed = { header: receipt.header, hash: header, receipts: 0 }));
+        if (this.#sealed.size > LEDGERS_KEPT) this.#sealed.delete(this.#sealed.keys().next().value!);
+        this.#isCurrent = this.verifier.hasMapOf(receipt.header);
       }
+      sealed.receipts++;
+      this.#isCurrent ||= this.verifier.hasMapOf(receipt.header);
       return { receipt, payment: proved.payment };
     } catch (error) {
       this.#isCurrent = false;

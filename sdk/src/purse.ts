@@ -109,6 +109,10 @@ export class Purse {
     return this.#reserved.has(number) || this.#spent.has(number);
   }
 
+  isLatelySpent(number: number): boolean {
+    return this.#spent.has(number);
+  }
+
   /** Whether the listing should have had this output, and has not. */
   misses(coin: Coin): boolean {
     return this.#inFlight === 0 && coin.amount > this.unlisted.largest && !this.areFree([coin]);

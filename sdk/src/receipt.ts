@@ -98,11 +98,15 @@ export function sealDigest(network: Hex, fields: Header): Hex {
   return hash("seal", encode(sealed, { network, sequence: fields.sequence, header: headerHash(fields) }));
 }
 
+export function leafHash(id: Hex, firstOutput: number): Hex {
+  return hash("merkle-leaf", encode(leaf, { id, firstOutput }));
+}
+
 /** Throws unless the receipt's header commits to its payment. This checks no seal. */
 export function paymentIn(network: Hex, receipt: Receipt): { id: Hex; payment: Payment } {
   const payment = decodePayment(base64.decode(receipt.payment));
   const id = paymentId(network, payment);
-  const start = hash("merkle-leaf", encode(leaf, { id, firstOutput: receipt.first_output }));
+  const start = leafHash(id, receipt.first_output);
   const root = followPath(start, receipt.index, receipt.header.confirmed_count, receipt.path);
   check(root === receipt.header.confirmed, "unproved", "the payment is not in this ledger; the receipt was altered");
   return { id, payment };
@@ -129,7 +133,7 @@ export class Verifier {
     private readonly firm: string,
     maps: SealedMap[] = [],
     /** It follows no restart of the network but these. */
-    private readonly restarts: Restart[] = [],
+    readonly restarts: Restart[] = [],
   ) {
     this.#network = networkOf(genesis);
     this.#maps = maps;
@@ -150,21 +154,21 @@ export class Verifier {
    * reader has followed, so it must look for the way from the start.
    */
   anewForARestart(): Verifier | undefined {
-    const crossed = this.#crossed();
+    const crossed = this.crossed();
     if (this.restarts.every(({ map }) => crossed.has(map))) return undefined;
     return new Verifier(this.genesis, this.firm, [], this.restarts);
   }
 
   /** Takes `other`'s maps, if they are no older, and cross all the restarts that these do, and another. */
   giveWayTo(other: Verifier): void {
-    const [ours, theirs] = [this.#crossed(), other.#crossed()];
+    const [ours, theirs] = [this.crossed(), other.crossed()];
     const timeOf = ({ maps }: Verifier) => maps.at(-1)?.header.close_time_ms ?? 0;
     const crossesMore = theirs.size > ours.size && [...ours].every((map) => theirs.has(map));
     if (crossesMore && timeOf(other) >= timeOf(this)) this.#maps = other.#maps;
   }
 
   /** The hashes of those maps of the chain that a restart led on from. */
-  #crossed(): Set<Hex> {
+  crossed(): Set<Hex> {
     const isCrossed = (restart: Restart) =>
       this.#maps.some(({ header }, count) => {
         const before = this.#mapAfter(count);

@@ -21,7 +21,7 @@ import {
 } from "./exchange.js";
 import { History } from "./history.js";
 import { uniqueKeySet } from "./joint.js";
-import type { Journal, PaymentRecord } from "./journal.js";
+import type { Journal } from "./journal.js";
 import { type Key, addressOf, checkNeedsSecret, keyOf } from "./keys.js";
 import { forgotten } from "./lapse.js";
 import type { Network } from "./network.js";
@@ -37,6 +37,7 @@ import {
   signPayment,
 } from "./payment.js";
 import type { Coin, Reservation } from "./purse.js";
+import { type FullRecord, Records } from "./records.js";
 import { Standing } from "./standing.js";
 
 export type Paid = { id: Hex } & Outcome;
@@ -53,14 +54,14 @@ interface Asked {
 }
 
 interface Signed {
-  record: PaymentRecord;
+  record: FullRecord;
   reservation: Reservation;
 }
 
 interface Sending {
   request: Hex;
   /** Resolves once the record is in the journal, and others may see its payment. Without a record, they never may. */
-  released: Promise<PaymentRecord | undefined>;
+  released: Promise<FullRecord | undefined>;
   paid: Promise<Paid>;
 }
 
@@ -71,14 +72,14 @@ export class Wallet {
   /** By idempotency key, while they have no outcome. */
   readonly #sending = new Map<string, Sending>();
   /** Likewise, those that an error has left without an outcome. Their outputs are still reserved. */
-  readonly #abandoned = new Map<string, PaymentRecord>();
+  readonly #abandoned = new Map<string, FullRecord>();
   readonly #offers = new Offers();
   readonly #history: History;
 
   private constructor(
     private readonly network: Network,
     private readonly key: Key,
-    private readonly journal: Journal,
+    private readonly journal: Records,
     private readonly standing: Standing,
   ) {
     this.address = key.address;
@@ -87,9 +88,9 @@ export class Wallet {
 
   /** Payments that the journal shows to be unanswered are sent again at once. */
   static async open(network: Network, key: Key, journal: Journal): Promise<Wallet> {
-    const wallet = new Wallet(network, key, journal, await Standing.load(journal));
-    for (const [, record] of await journal.unanswered()) await wallet.#recordFollowers(record);
-    for (const [name, record] of await journal.unanswered()) {
+    const wallet = new Wallet(network, key, new Records(journal), await Standing.load(journal));
+    for (const [, record] of await wallet.journal.unanswered()) await wallet.#recordFollowers(record);
+    for (const [name, record] of await wallet.journal.unanswered()) {
       // Its inputs are better left free: spending them is the only way to make it void.
       if (await network.isPostdated(decodePayment(base64.decode(record.payment)).expiryMs)) continue;
       wallet.#abandoned.set(name, record);
@@ -208,7 +209,7 @@ export class Wallet {
     }));
   }
 
-  #reserveAgain(record: PaymentRecord): Signed {
+  #reserveAgain(record: FullRecord): Signed {
     const account = this.#account(record.asset);
     const own = decodePayment(base64.decode(record.payment)).outputs.filter((output) => account.isOwn(output));
     const coins = record.coins.map(({ number, amount }) => ({ number, amount: BigInt(amount) }));
@@ -217,7 +218,7 @@ export class Wallet {
     return { record, reservation };
   }
 
-  #resume(name: string, record: PaymentRecord): Sending {
+  #resume(name: string, record: FullRecord): Sending {
     this.#abandoned.delete(name);
     return this.#start(name, record.request, async () => this.#reserveAgain(record));
   }
@@ -225,7 +226,7 @@ export class Wallet {
   /** Sees the abandoned payments in `asset` through, since they tie up outputs. Says whether there were any. */
   async #resumeAll(asset: number): Promise<boolean> {
     const abandoned = [...this.#abandoned].filter(([name, it]) => it.asset === asset && !this.#sending.has(name));
-    const hasEnded = async ([name, record]: [string, PaymentRecord]) => {
+    const hasEnded = async ([name, record]: [string, FullRecord]) => {
       try {
         return Boolean(await this.#resume(name, record).paid);
       } catch (error) {
@@ -266,7 +267,7 @@ export class Wallet {
   #start(
     name: string,
     request: Hex,
-    prepare: () => Promise<{ record: PaymentRecord; reservation?: Reservation }>,
+    prepare: () => Promise<{ record: FullRecord; reservation?: Reservation }>,
   ): Sending {
     const prepared = prepare();
     const released = prepared.then(({ record }) => (record.outcome ? record : this.#release(name, record)));
@@ -275,20 +276,20 @@ export class Wallet {
       const [bytes, account] = [base64.decode(record.payment), this.#account(record.asset)];
       const payment = decodePayment(bytes);
       const id = paymentId(this.network.id, payment);
-      const { restarts } = this.network;
+      const { notary, courier } = this.network;
       // A restart since its confirmation may have given that ledger up.
-      const isInDoubt = record.outcome?.status === "confirmed" && (record.restarts ?? 0) < restarts;
+      const isInDoubt = record.outcome?.status === "confirmed" && notary.hasRestartsBeyond(record.crossed ?? []);
       if (record.outcome && !isInDoubt) return { id, ...record.outcome };
       try {
-        const deliver = async (it?: PaymentRecord): Promise<Outcome> => {
+        const deliver = async (it?: FullRecord): Promise<Outcome> => {
           if (!it) return { status: "expired" };
-          return it.isHalfSigned ? this.network.watch(id, payment) : this.network.courier.deliver(bytes);
+          return it.isHalfSigned ? this.network.watch(id, payment, isInDoubt) : courier.deliver(bytes, isInDoubt);
         };
         // If nodes have forgotten its leader, it must not be sent, but it may have been.
         const outcome = await released.then(deliver, (error) =>
           error?.kind === "forgotten" ? this.network.watch(id, payment) : Promise.reject(error),
         );
-        const { followers: _, ...answered } = { ...record, outcome, restarts };
+        const { followers: _, leader: __, ...answered } = { ...record, outcome, crossed: notary.crossed };
         await Promise.all([
           outcome.status === "confirmed" &&
             this.journal.put(`confirmed/${id}`, { ...answered, payment: "", coins: [] }),
@@ -326,7 +327,7 @@ export class Wallet {
   }
 
   /** Gives the record once it is in the journal, and its leader is confirmed. It gives nothing if that leader has failed. */
-  async #release(name: string, record: PaymentRecord): Promise<PaymentRecord | undefined> {
+  async #release(name: string, record: FullRecord): Promise<FullRecord | undefined> {
     if (record.leader === undefined) {
       await this.journal.put(name, record);
       await this.#recordFollowers(record);
@@ -339,7 +340,7 @@ export class Wallet {
     return outcome.status === "confirmed" ? record : undefined;
   }
 
-  async #recordFollowers({ followers = [] }: PaymentRecord): Promise<void> {
+  async #recordFollowers({ followers = [] }: FullRecord): Promise<void> {
     await Promise.all(
       followers.map(async ([name, record]) => (await this.journal.get(name)) ?? this.journal.put(name, record)),
     );
@@ -350,7 +351,7 @@ export class Wallet {
     const { account, reservation } = draft;
     if (draft.follows || account.followers.size === 0 || !account.guard.isAmong(reservation.coins))
       return this.#sign(asked, draft, false);
-    const followers = [...account.followers].map(({ name, record }): [string, PaymentRecord] => [
+    const followers = [...account.followers].map(({ name, record }): [string, FullRecord] => [
       name,
       { ...record, leader: asked.name },
     ]);
@@ -373,10 +374,10 @@ export class Wallet {
     const leader = await account
       .follow(asked.name, record)
       .catch((error) => (account.release(reservation), Promise.reject(error)));
-    return { record: { ...record, leader }, reservation };
+    return { record: leader ? { ...record, leader } : record, reservation };
   }
 
-  #recordOf({ request }: Asked, { payment, account, reservation }: Draft, isHalfSigned: boolean): PaymentRecord {
+  #recordOf({ request }: Asked, { payment, account, reservation }: Draft, isHalfSigned: boolean): FullRecord {
     const inputs = reservation.coins.map(({ number }) => number);
     const coins = reservation.coins.map(({ number, amount }) => ({ number, amount: `${amount}` }));
     try {

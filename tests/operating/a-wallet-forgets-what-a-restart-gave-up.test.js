@@ -14,10 +14,10 @@ test("after a restart that gave up ledgers", async (t) => {
   const mapStore = { maps: [], load: async () => mapStore.maps, save: async (maps) => void (mapStore.maps = maps) };
   const own = (words) => `wallet --home own ${words}`;
   const connect = () => it.ok(own(`connect ${it.url("a-1")} --network ${it.network} --firm a`));
-  async function openSdk(restarts) {
-    const network = await Network.connect({ network: it.network, nodes: [it.url("a-1")], firm: "a", mapStore, restarts });
+  async function openSdk(restarts, nodes = [it.url("a-1")], records = journal, maps = mapStore) {
+    const network = await Network.connect({ network: it.network, nodes, firm: "a", mapStore: maps, restarts });
     t.after(() => network.close());
-    return { network, wallet: await Wallet.open(network, key, journal) };
+    return { network, wallet: await Wallet.open(network, key, records) };
   }
   await connect();
   for (const payer of [(await it.ok(own("new ann"))).trim(), key.address]) await it.ok(`wallet issue mint ${payer} 100 USD`);
@@ -28,12 +28,14 @@ test("after a restart that gave up ledgers", async (t) => {
   const restart = await backUp(it);
   await it.propose("d", `--rotate-admin ${(await it.ok("key new d/next.key")).trim()} --key d/next.key`);
   const before = await openSdk();
-  await before.network.receipt((await before.wallet.pay("rent", order(stall, 4_000n))).id);
+  const lost = await before.wallet.pay("rent", order(stall, 4_000n));
+  const [{ receipt }, lostJournal] = [await before.network.receipt(lost.id), journal.copy()];
   await it.ok(own(`receipt ${(await pay()).id}`));
   await it.ok(`recover install ${await restart()} own`);
   await eventually("the restart is in force", async () => (await it.get("a-1", "/v1/trust/map")).map?.firms.length === 2);
   await connect();
-  const { network, wallet } = await openSdk([JSON.parse(it.read("restart.json")).signed.edit.change.restart]);
+  const restarts = [JSON.parse(it.read("restart.json")).signed.edit.change.restart];
+  const { network, wallet } = await openSdk(restarts);
 
   await t.test("both wallets leave a trust map that was given up, and prove new payments", async () => {
     const { id } = JSON.parse(await it.ok("wallet --json issue mint treasury 1 USD"));
@@ -46,6 +48,27 @@ test("after a restart that gave up ledgers", async (t) => {
     const [byCommand, bySdk] = [await it.run(own(`pay ann ${shop} 40 USD --idempotency-key rent`)), await wallet.pay("rent", order(stall, 4_000n))];
     assert.deepEqual(await held(shop), byCommand.code === 0 ? ["4000"] : []);
     assert.deepEqual(await held(stall), bySdk.status === "confirmed" ? ["4000"] : []);
+  });
+
+  await t.test("one node's receipt from a ledger that was given up confirms nothing", async (t) => {
+    const [liar, real] = [`${it.url("a-1")}/liar`, fetch];
+    t.mock.method(globalThis, "fetch", async (url, options) => {
+      if (url.startsWith(`${liar}/v1/submissions`)) return new Response(`${JSON.stringify({ index: 0, answer: { ...lost, as_of: 1 } })}\n`);
+      if (url.startsWith(`${liar}/v1/trust/changes`)) return Response.json({ changes: [] });
+      if (url.startsWith(`${liar}/v1/payments`)) return Response.json({ receipt });
+      const refusal = Response.json({ code: "bad_request", retry: false, message: "not today" }, { status: 400 });
+      return options?.method === "POST" ? refusal : real(url.replace("/liar", ""), options);
+    });
+    const misled = await openSdk(restarts, [liar, it.url("b-1")], lostJournal, null);
+    assert.notEqual((await misled.wallet.pay("rent", order(stall, 4_000n)).catch((error) => error)).status, "confirmed");
+  });
+
+  await t.test("a wallet that lacks the restart, and whose second node is gone, names the restart", { timeout: 120_000 }, async () => {
+    const payer = Key.generate();
+    await it.ok(`wallet issue mint ${payer.address} 1 USD`);
+    const unaware = await Network.connect({ network: it.network, nodes: [it.url("a-1"), it.url("c-1")], firm: "a" });
+    t.after(() => unaware.close());
+    await assert.rejects((await Wallet.open(unaware, payer, memoryJournal())).pay("tea", order(stall, 1n)), /was restarted/);
   });
 });
 

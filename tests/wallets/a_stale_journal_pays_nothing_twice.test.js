@@ -8,7 +8,8 @@ import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { after, describe, test } from "node:test";
 
-import { Key, decodePayment } from "../../sdk/dist/src/index.js";
+import { Key, decodePayment, encodePayment, signPayment } from "../../sdk/dist/src/index.js";
+import { Records } from "../../sdk/dist/src/records.js";
 import { Site, eventually, startNetwork } from "../gateway/processes.js";
 import { knownBug } from "../known_bugs.js";
 import * as faces from "./faces.js";
@@ -178,7 +179,7 @@ describe("a journal that lacks payments of its key", { concurrency: 4, timeout: 
     for (const invoice of ["1", "2", "3"]) wallet.pay(invoice, order(payee, 100n)).catch(() => {});
     await eventually("the first is confirmed, and others are on their way", () => front.held.length > 0);
     for (const invoice of ["late", "later"]) wallet.pay(invoice, order(payee, 100n)).catch(() => {});
-    const bytesOf = async (name) => Buffer.from((await eventually("it is signed", () => journal.get(`order/${name}`))).payment, "base64");
+    const bytesOf = async (name) => Buffer.from((await eventually("it is signed", () => new Records(journal).get(`order/${name}`))).payment, "base64");
     const [late, later] = [await bytesOf("late"), await bytesOf("later")];
     await eventually("the last is sent", () => front.held.some((body) => body.includes(later)));
     assert.ok(decodePayment(later).inputs.includes(JSON.parse(journal.records.get("standing").payment).batons[0].coin.number));
@@ -201,6 +202,38 @@ describe("a journal that lacks payments of its key", { concurrency: 4, timeout: 
     wallet.close();
     assert.equal((await (await openWallet(key, backup)).pay("february", order(payee, 100n))).status, "confirmed");
     assert.match(await submit(front.held[0]), /"rejected"/);
+  });
+
+  test("takes no baton but the oldest output, though an exchange has reserved that", async () => {
+    const journal = memoryJournal();
+    const { key, wallet, payee } = await busyWallet(journal);
+    const [draft, giveUp] = await new Promise((asked) => {
+      const slow = { offer: (draft) => new Promise((_, fail) => asked([draft, fail])) };
+      wallet.exchange("trade", order(payee, 100n), order(key.address, 100n, 1), slow).catch(() => {});
+    });
+    await wallet.pay("no change", order(payee, 1_000n));
+    const next = wallet.pay("next", order(payee, 100n));
+    // Three ledgers are time enough for a wallet that does not wait.
+    for (let ledger = 0; ledger < 3; ledger++) await network.issue(Key.generate().address, "1", "USD");
+    giveUp(new Error("no offer"));
+    await next;
+    assert.deepEqual(journal.records.get("order/next").coins.map(({ number }) => number), decodePayment(draft).inputs);
+  });
+
+  test("waits for a lost payment that went without the baton, if release 0.2.0 left it in a rush", async () => {
+    const journal = memoryJournal();
+    const { key, wallet, payee } = await busyWallet(journal);
+    await wallet.pay("1", order(payee, 100n));
+    await holdings(network, key.address);
+    const [leader, record] = [decodePayment(Buffer.from(journal.records.get("order/1").payment, "base64")), journal.records.get("standing")];
+    record.payment = record.payment.replace('"followersExpireMs":0', `"followersExpireMs":${leader.expiryMs}`);
+    const { outputs } = await (await fetch(`${node.api}/v1/addresses/${key.address}/outputs`)).json();
+    const inputs = [outputs.findLast(({ amount }) => amount === "1000").number];
+    const lost = signPayment(network.hash, { ...leader, inputs, outputs: [{ owner: payee, asset: 0, amount: 1_000n }], signatures: [] }, key, inputs);
+    const again = statusOf((await openWallet(key, journal.copy())).pay("2", order(payee, 1_000n)));
+    await network.issue(Key.generate().address, "1", "USD");
+    assert.match(await submit(encodePayment(lost)), /"confirmed"/);
+    assert.equal(await again, "journal_behind");
   });
 
   test("control: orders that follow are paid though the one that was to lead them fails", async () => {

@@ -3,10 +3,11 @@
 import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
 
+import { Key } from "../../sdk/dist/src/index.js";
 import { Site, eventually, startNetwork } from "../gateway/processes.js";
 import { knownBug } from "../known_bugs.js";
-import { kindsOfWallet } from "./faces.js";
-import { commandLineWallet, holdings, lyingNode } from "./users.js";
+import { kindsOfWallet, openWallet } from "./faces.js";
+import { commandLineWallet, fundedKey, holdings, lyingNode, memoryJournal, order } from "./users.js";
 
 const site = await Site.open();
 const network = await startNetwork(site);
@@ -54,6 +55,15 @@ describe("a wallet whose first node lies", { concurrency: 4, timeout: 300_000 },
   test("does not say `confirmed` without a receipt, even if it has no other node", async () => {
     const wallet = await commandLineWallet(site, network, [await lyingNode(site, node, () => {}, { answer: ANSWERS[0] })]);
     assert.notEqual((await wallet("pay", "alice", "bob", "1", "USD", "--timeout", "3")).code, 0);
+  });
+
+  test("control: the SDK proves a payroll with fewer receipts than payments", async () => {
+    let receipts = 0;
+    const counting = await lyingNode(site, node, (path) => void (receipts += path.endsWith("/receipt")), { forSdk: true });
+    const [wallet, payee] = [await openWallet(site, network, await fundedKey(network, "100"), memoryJournal(), [counting]), Key.generate().address];
+    await Promise.all(Array.from({ length: 400 }, (_, row) => wallet.pay(`${row}`, order(payee, 1n))));
+    assert.equal(await holdings(network, payee), "4.00 USD");
+    assert.ok(receipts < 400, `${receipts} receipts`);
   });
 
   test("sends a draft past a false rejection", async () => {

@@ -112,13 +112,17 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
   return { LD_PRELOAD: join(site.folder, "slow.so") };
 }
 
-/** A journal in memory, which can be copied at any moment. */
+/** A journal in memory, which can be copied at any moment. Like a table, it refuses a field for which it has no column. */
 export function memoryJournal(records = new Map()) {
   return {
     records,
     copy: () => memoryJournal(structuredClone(records)),
     get: async (name) => records.get(name),
-    put: async (name, record) => void records.set(name, structuredClone(record)),
+    async put(name, record) {
+      const stray = Object.keys(record).find((field) => !["request", "payment", "asset", "coins", "isHalfSigned", "outcome"].includes(field));
+      if (stray) throw new Error(`the journal has no column ${stray}`);
+      records.set(name, structuredClone(record));
+    },
     unanswered: async () => [...records].filter(([, record]) => !record.outcome),
     entries: async () => [...records],
   };

@@ -117,7 +117,7 @@ impl Verifier {
     }
 
     /// The hashes of those maps of the chain that a restart led on from.
-    fn crossed(&self) -> BTreeSet<Hash> {
+    pub fn crossed(&self) -> BTreeSet<Hash> {
         let halted = self.maps.iter().enumerate().filter_map(|(count, next)| {
             let before = self.after(count).roster;
             let mut restarts = self.newest.restarts.of_map(before.hash());

@@ -106,6 +106,10 @@ impl Account {
         self.purse.lock().is_taken(coin)
     }
 
+    pub fn is_lately_spent(&self, coin: Coin) -> bool {
+        self.purse.lock().is_lately_spent(coin)
+    }
+
     pub fn listing_misses(&self, coin: Coin) -> bool {
         self.purse.lock().misses(coin)
     }

@@ -58,7 +58,13 @@ impl Guard<'_> {
         };
         let oldest = self.check(account, also).await?.oldest;
         if baton.is_none() {
-            let coin = oldest.into_iter().find(|coin| !account.is_taken(*coin));
+            let coin = oldest
+                .into_iter()
+                .find(|coin| !account.is_lately_spent(*coin));
+            // If its payment fails, a copy of the journal would take it.
+            if coin.is_some_and(|coin| account.is_taken(coin)) {
+                return Ok(Role::Waiting);
+            }
             self.change(account.asset, |baton| baton.coin = coin)?;
         }
         Ok(match self.baton(account.asset).coin {

@@ -18,6 +18,8 @@ use crate::{Client, ClientError};
 const FIRST_PAGE: u32 = 16;
 /// A node that has not shown a ledger by then is no witness.
 const WITNESS_TIME: Duration = Duration::from_secs(5);
+/// The same, if another node can take its place.
+const SPARE_WITNESS_TIME: Duration = Duration::from_secs(2);
 
 /// What else a node must say, before its history is read. Its reads never go backward, so the history is no older.
 #[derive(Clone, Copy, Default)]
@@ -112,12 +114,13 @@ impl History<'_> {
         }
         let is_unanimous =
             all.len() == self.nodes.count().max(2) && all.iter().all(Findings::is_clean);
-        all.sort_by_key(|it| Reverse(it.rank()));
+        // A node that lags may list none of the key's money.
+        all.sort_by_key(|it| Reverse((it.rank(), !it.is_stalled, !it.oldest.is_empty(), it.as_of)));
         let best = all.remove(0);
         // A ledger that one node makes up must not hide the history up to there.
         let borne_out = all
             .iter()
-            .filter(|it| it.rank() == best.rank())
+            .filter(|it| it.rank() == best.rank() && !it.is_stalled)
             .map(|it| it.as_of.max(since));
         Ok(Findings {
             as_of: best.as_of.min(borne_out.max().unwrap_or(u64::MAX)),
@@ -128,13 +131,17 @@ impl History<'_> {
 
     /// Reads one node after another until enough show a clean history, or one proves a lost payment. A stalled node is no witness.
     async fn witnesses(&self, since: u64, also: Also) -> Result<Vec<Findings>, WalletError> {
+        let has_spare = !also.asks_all && self.nodes.count() > self.notary.witnesses();
+        let time = if has_spare {
+            SPARE_WITNESS_TIME
+        } else {
+            WITNESS_TIME
+        };
         let read = |node: Client| async move {
             let silent = |_| ClientError::Silent {
                 url: node.url().into(),
             };
-            let latest = timeout(WITNESS_TIME, node.network())
-                .await
-                .map_err(silent)??;
+            let latest = timeout(time, node.network()).await.map_err(silent)??;
             let is_stalled = stalled_since(latest.close_time_ms).is_some();
             let found = self.examine_at(&node, since, also).await?;
             Ok(found.map(|it| Findings { is_stalled, ..it }))

@@ -1,6 +1,6 @@
 //! Every payment that the wallet has signed, by its idempotency key. Nothing is sent before it is synced here.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -39,9 +39,9 @@ pub(super) struct Record {
     /// The key of the payment that must be confirmed before any node sees this one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leader: Option<Vec<u8>>,
-    /// How many restarts of the network the wallet had been given when it learned the outcome.
-    #[serde(default)]
-    pub restarts: usize,
+    /// The restarts of the network that came before its outcome, by the maps that they halted.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub crossed: BTreeSet<Hash>,
 }
 
 /// How far the journal is known to agree with the ledger. Older versions kept none.

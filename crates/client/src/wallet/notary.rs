@@ -3,12 +3,14 @@
 //! Someone who believes a false `rejected` pays again, and someone who believes a false `confirmed` never pays. A receipt
 //! proves a confirmation. Nothing proves a failure, so that takes *witnesses*: more nodes than firms may lie.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use trellis_ledger::trust::FollowError;
 use trellis_ledger::{Genesis, Hash, Payment, Receipt, Verifier};
 
+use super::nodes::PATIENCE;
 use super::proof::updated;
 use super::word::{Asking, final_word};
 use super::{Attempt, Nodes, Outcome};
@@ -53,13 +55,31 @@ impl Notary {
 
     /// As [`Nodes::deliver`], but it goes on until a receipt or enough nodes bear the answer out.
     pub async fn deliver(&self, payment: &Payment) -> Result<Outcome, ClientError> {
-        self.settle(payment, Attempt::asking).await
+        self.settle(payment, Attempt::asking, 1).await
+    }
+
+    /// The same, for a payment that a restart may have given up. Its old receipt would still hold, so that takes witnesses too.
+    pub(super) async fn deliver_after_restart(
+        &self,
+        payment: &Payment,
+    ) -> Result<Outcome, ClientError> {
+        self.settle(payment, Attempt::asking, self.witnesses).await
+    }
+
+    /// The restarts that it has seen take effect, by the maps that they halted.
+    pub(super) fn crossed(&self) -> BTreeSet<Hash> {
+        self.known.lock().verifier.crossed()
+    }
+
+    pub(super) fn has_restarts_beyond(&self, crossed: &BTreeSet<Hash>) -> bool {
+        let restarts = self.known.lock().verifier.newest().restarts.clone();
+        restarts.halted_maps().any(|it| !crossed.contains(&it))
     }
 
     /// The same, for a payment that no node is to get.
     pub(super) async fn look_up(&self, payment: &Payment) -> Result<Outcome, ClientError> {
         let id = payment.view().id(&self.network);
-        self.settle(payment, |_| Asking::ById(id)).await
+        self.settle(payment, |_| Asking::ById(id), 1).await
     }
 
     pub(super) fn witnesses(&self) -> usize {
@@ -70,7 +90,9 @@ impl Notary {
         &self,
         payment: &Payment,
         asking: impl Fn(&Attempt) -> Asking,
+        witnesses_with_receipt: usize,
     ) -> Result<Outcome, ClientError> {
+        let began = Instant::now();
         let (id, tally) = (
             payment.view().id(&self.network),
             &Mutex::new(Tally::default()),
@@ -81,14 +103,23 @@ impl Notary {
                 let word = final_word(node, payment, asking).await;
                 let word = tally.lock().note(attempt.node, word)?;
                 let doubt = match self.prove(node, id, word).await {
-                    Ok(proved) => return Ok(proved),
+                    Ok(proved) if tally.lock().agreeing(word) >= witnesses_with_receipt => {
+                        return Ok(Ok(proved));
+                    }
+                    Ok(_) => unwitnessed(node),
                     Err(doubt) => doubt,
                 };
-                let is_witnessed = tally.lock().agreeing(word) >= self.witnesses_for(&doubt);
-                is_witnessed.then_some(word).ok_or(doubt)
+                if tally.lock().agreeing(word) >= self.witnesses_for(&doubt) {
+                    Ok(Ok(word))
+                } else if is_unknown_restart(&doubt) && began.elapsed() > PATIENCE {
+                    // The other nodes may be those that the restart left out, so this ends the race.
+                    Ok(Err(doubt))
+                } else {
+                    Err(doubt)
+                }
             }
         };
-        let outcome = self.nodes.deliver_by(attempt).await;
+        let outcome = self.nodes.deliver_by(attempt).await.and_then(|it| it);
         outcome.map_err(|error| match (&error, tally.lock().forgotten.take()) {
             (ClientError::Unwitnessed { .. }, Some(forgotten)) => forgotten,
             _ => error,
@@ -97,9 +128,7 @@ impl Notary {
 
     async fn prove(&self, node: &Client, id: Hash, word: Outcome) -> Result<Outcome, ClientError> {
         let Outcome::Confirmed { ledger, .. } = word else {
-            return Err(ClientError::Unwitnessed {
-                url: node.url().into(),
-            });
+            return Err(unwitnessed(node));
         };
         let receipt = self.receipt(node, id, ledger).await?;
         Ok(Outcome::Confirmed {
@@ -110,10 +139,9 @@ impl Notary {
 
     /// An only node is its own witness just where no honest node could give a proof that this wallet can check.
     fn witnesses_for(&self, doubt: &ClientError) -> usize {
-        match doubt {
-            ClientError::Unwitnessed { .. }
-            | ClientError::MapChange(FollowError::Restarted { .. }) => self.witnesses,
-            _ => self.witnesses.max(2),
+        match matches!(doubt, ClientError::Unwitnessed { .. }) || is_unknown_restart(doubt) {
+            true => self.witnesses,
+            false => self.witnesses.max(2),
         }
     }
 
@@ -158,6 +186,16 @@ impl Notary {
         self.known.lock().sealed = header;
         Ok(receipt)
     }
+}
+
+fn unwitnessed(node: &Client) -> ClientError {
+    ClientError::Unwitnessed {
+        url: node.url().into(),
+    }
+}
+
+fn is_unknown_restart(error: &ClientError) -> bool {
+    matches!(error, ClientError::MapChange(FollowError::Restarted { .. }))
 }
 
 impl Known {

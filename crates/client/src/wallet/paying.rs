@@ -61,7 +61,6 @@ impl Wallet {
             key_made_ms: OnceLock::new(),
             network,
             genesis: genesis.clone(),
-            restarts: verifier.newest().restarts.halted_maps().count(),
             notary: Notary::new(nodes.clone(), genesis, verifier),
             nodes,
             journal,

@@ -144,6 +144,10 @@ impl Purse {
         self.taken.contains(&coin.number)
     }
 
+    pub fn is_lately_spent(&self, coin: Coin) -> bool {
+        self.is_taken(coin) && self.spent.contains(&coin.number)
+    }
+
     /// Whether the listing should have had this output, and has not.
     pub fn misses(&self, coin: Coin) -> bool {
         self.in_flight == 0 && coin.amount > self.unlisted.largest && !self.free.contains(&coin)

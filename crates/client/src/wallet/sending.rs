@@ -79,8 +79,8 @@ impl Shared {
             // Whatever was sending it held the claim, and abandoned it before letting go.
             None => joined(self.resend(claim, record)).await,
             // A restart since then may have given its ledger up.
-            Some(Outcome::Confirmed { .. }) if record.restarts < self.restarts => {
-                let outcome = self.notary.deliver(&record.payment).await;
+            Some(Outcome::Confirmed { .. }) if self.notary.has_restarts_beyond(&record.crossed) => {
+                let outcome = self.notary.deliver_after_restart(&record.payment).await;
                 let outcome = outcome.map_err(|cause| self.undelivered(&record, cause))?;
                 self.conclude(&claim, &record, outcome).await
             }
@@ -219,7 +219,7 @@ impl Shared {
     ) -> Result<Paid, WalletError> {
         let answered = Record {
             outcome: Some(outcome),
-            restarts: self.restarts,
+            crossed: self.notary.crossed(),
             ..record.clone()
         };
         self.write(vec![(claim.key.clone(), answered)]).await?;

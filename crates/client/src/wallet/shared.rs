@@ -23,8 +23,6 @@ pub(super) struct Shared {
     pub key_made_ms: OnceLock<u64>,
     pub network: Hash,
     pub genesis: Genesis,
-    /// How many restarts of the network the wallet was given.
-    pub restarts: usize,
     pub nodes: Nodes,
     pub notary: Notary,
     pub journal: Journal,

@@ -224,7 +224,7 @@ impl Shared {
             coins,
             outcome: None,
             leader: None,
-            restarts: self.restarts,
+            crossed: Default::default(),
         };
         account.reserve(&record);
         (record, followers)
