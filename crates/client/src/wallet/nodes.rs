@@ -39,7 +39,7 @@ struct Shared {
 
 /// One try of a request, at one node.
 pub struct Attempt {
-    /// Its place among the different clients that [`Nodes::new`] was given.
+    /// Its place among the clients that [`Nodes::new`] was given.
     pub node: usize,
     /// A hedge, or a second round of the nodes. That one node is down is no reason to give way at the next, so moving
     /// on within the first round is not a repeat.
@@ -58,9 +58,7 @@ impl Attempt {
 
 impl Nodes {
     /// At least one of them must keep indexes, as watchers do. List nodes of different firms, since each counts as a witness.
-    pub fn new(mut clients: Vec<Client>) -> Result<Nodes, ClientError> {
-        let mut urls = BTreeSet::new();
-        clients.retain(|it| urls.insert(it.url().to_owned()));
+    pub fn new(clients: Vec<Client>) -> Result<Nodes, ClientError> {
         if clients.is_empty() {
             return Err(ClientError::Settings(
                 "a wallet needs the URL of at least one node".into(),
@@ -148,17 +146,13 @@ impl Nodes {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let (favourite, began) = (
-            self.shared.favourite.load(Ordering::Relaxed),
-            Instant::now(),
-        );
-        let mut unasked = (favourite..self.count()).chain(0..favourite);
+        let (mut unasked, began) = (self.different(), Instant::now());
         let (mut open, mut replies, mut deadline) = (FuturesUnordered::new(), Vec::new(), None);
         while let wanted @ 1.. = lacking(&replies) {
             while open.len() < wanted
                 && let Some(node) = unasked.next()
             {
-                open.push(request(self.clients[node].clone()));
+                open.push(request(node.clone()));
             }
             let ended = match deadline {
                 Some(deadline) => timeout_at(deadline, open.next()).await.ok().flatten(),
@@ -173,14 +167,24 @@ impl Nodes {
         replies
     }
 
+    /// Each URL once, beginning with the favourite.
+    fn different(&self) -> impl Iterator<Item = &Client> {
+        let (earlier, later) = self
+            .clients
+            .split_at(self.shared.favourite.load(Ordering::Relaxed));
+        let (mut nodes, mut urls) = (Vec::from_iter(later.iter().chain(earlier)), BTreeSet::new());
+        nodes.retain(|it| urls.insert(it.url()));
+        nodes.into_iter()
+    }
+
     pub(super) fn count(&self) -> usize {
-        self.clients.len()
+        self.different().count()
     }
 
     /// Has later requests begin at the node after the one at `url`.
     pub(super) fn move_past(&self, url: &str) {
         if let Some(place) = self.clients.iter().position(|it| it.url() == url) {
-            (self.shared.favourite).store((place + 1) % self.count(), Ordering::Relaxed);
+            (self.shared.favourite).store((place + 1) % self.clients.len(), Ordering::Relaxed);
         }
     }
 

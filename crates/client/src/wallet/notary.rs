@@ -33,7 +33,7 @@ struct Known {
 /// What the nodes have said of one payment.
 #[derive(Default)]
 struct Tally {
-    by_node: BTreeMap<usize, Outcome>,
+    by_node: BTreeMap<String, Outcome>,
     /// The error of one that can no longer be a witness.
     forgotten: Option<ClientError>,
 }
@@ -101,7 +101,7 @@ impl Notary {
             let (node, asking) = (self.nodes.client(&attempt), asking(&attempt));
             async move {
                 let word = final_word(node, payment, asking).await;
-                let word = tally.lock().note(attempt.node, word)?;
+                let word = tally.lock().note(node, word)?;
                 let doubt = match self.prove(node, id, word).await {
                     Ok(proved) if tally.lock().agreeing(word) >= witnesses_with_receipt => {
                         return Ok(Ok(proved));
@@ -211,11 +211,11 @@ impl Known {
 impl Tally {
     fn note(
         &mut self,
-        node: usize,
+        node: &Client,
         word: Result<Outcome, ClientError>,
     ) -> Result<Outcome, ClientError> {
         match &word {
-            Ok(outcome) => _ = self.by_node.insert(node, *outcome),
+            Ok(outcome) => _ = self.by_node.insert(node.url().into(), *outcome),
             Err(error @ ClientError::Forgotten { .. }) => self.forgotten = Some(error.clone()),
             Err(_) => {}
         }
