@@ -19,3 +19,4 @@
 `tests/wallets/no_one_node_decides_an_answer.test.js` has 1088. `a_wallet_moves_on_from_a_stalled_node.test.js` has 1093. 1087 and 1094 have none.
 
 **What is left.** A payment that was still unanswered at the restart can be confirmed by one node's receipt from a ledger that was given up.
+A wallet that lacks a restart does not pay on beside a dead second node, as it did before it asked for receipts. Beside a hung witness, three first payments still took 4.2, 7.3 and 7.2 s on a busy machine.
