@@ -13,6 +13,7 @@ test("a map that has room for a restore keeps it, and the move to protocol 3 put
   const { code, all } = await it.run('trust propose --firm b --rely-on "3 of (a, b, c, d)" --key b/admin.key --unchecked');
   assert.notEqual(code, 0, all);
   assert.match(all, /takes away the map's room/);
+  assert.match((await it.run('trust plan --firm b --rely-on "3 of (a, b, c, d, e)"')).all, /threshold that would be accepted is 4/);
   await it.propose("a", "--charter protocol=3", { signers });
   assert.equal((await it.get("a-1", "/v1/network")).charter.rollback_margin, 1);
 });

@@ -29,14 +29,14 @@ impl Edit {
         presence: &Presence,
         keep_going: KeepGoing<'_>,
     ) -> Verdict {
-        let verdict = self.verdict_by_charter_alone(roster, rulebook, presence, keep_going);
-        match (&verdict, &rulebook.charter.with_presumed_margin()) {
-            (Verdict::Endorse, Some(charter)) => EditSafety {
+        let charter = &rulebook.charter;
+        match self.verdict_by_charter_alone(roster, rulebook, presence, keep_going) {
+            Verdict::Endorse => EditSafety {
                 charter,
                 keep_going,
             }
             .judge_room(roster, self),
-            _ => verdict,
+            verdict => verdict,
         }
     }
 
@@ -232,14 +232,15 @@ impl EditSafety<'_> {
                 need,
                 ..asked.clone()
             });
-            match self.judge(
-                before,
-                &Edit {
-                    change,
-                    ..edit.clone()
-                },
-                present,
-            ) {
+            let edit = Edit {
+                change,
+                ..edit.clone()
+            };
+            let verdict = match self.judge(before, &edit, present) {
+                Verdict::Endorse => self.judge_room(before, &edit),
+                verdict => verdict,
+            };
+            match verdict {
                 Verdict::Endorse => return Ok(Some(need)),
                 Verdict::Unknown => return Err(OutOfTime),
                 Verdict::Refuse(_) => {}
@@ -262,19 +263,23 @@ impl EditSafety<'_> {
 
     /// Firms that never chose a rollback margin keep the default one, for as long as their map has room for it.
     fn judge_room(&self, before: &Roster, edit: &Edit) -> Verdict {
+        let Some(charter) = &self.charter.with_presumed_margin() else {
+            return Verdict::Endorse;
+        };
+        let presumed = EditSafety { charter, ..*self };
         let after = edit
             .applied_to(before.map())
             .ok()
             .filter(|it| it != before.map());
-        let Some(Err(verdict)) = after.map(|it| self.check_safety(&Roster::new(it))) else {
+        let Some(Err(verdict)) = after.map(|it| presumed.check_safety(&Roster::new(it))) else {
             return Verdict::Endorse;
         };
-        match (self.judge_safety(before), verdict) {
+        match (presumed.judge_safety(before), verdict) {
             (Verdict::Refuse(_), _) => Verdict::Endorse,
             (Verdict::Endorse, Verdict::Refuse(why)) => {
                 let reason = format!(
                     "it takes away the map's room for a machine that is put back from a snapshot: {why}. To give that \
-                     room up, the firms first pass `--charter protocol=3,rollback_margin=0`"
+                     room up, the firms first move to protocol 3, one version at a time, and add `rollback_margin=0` to that last motion"
                 );
                 Refusal::Unusable { reason }.into()
             }
