@@ -6,7 +6,8 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { knownBug } from "../known_bugs.js";
-import { Firms, allNeed, eventually, withArchive } from "./firms.js";
+import { Firms, allNeed, comesTrue, eventually, withArchive } from "./firms.js";
+import { STAYING, backUp } from "./going_back.js";
 
 /** Longer than a node takes for a mere delay. */
 const ABSENCE_MS = 3_500;
@@ -93,4 +94,18 @@ test("in a network of four firms that need three", async (t) => {
     it.start("a-1");
     await untilFork("a-1", ["d-1"]);
   });
+});
+
+test("a node of a chain that a restart gave up does not stop the survivors", async (t) => {
+  const settings = (text, _, it) => text.replace(/^seeds = .*/m, `seeds = ["${it.nodes["c-1"].address}"]`);
+  const it = await Firms.found(t, 44, allNeed(3, ["a", "b", "c", "d"]), { settings });
+  const restart = await backUp(it);
+  const { ledger } = await it.pay(20);
+  await it.stop("c-1");
+  await restart();
+  await it.closeLedgers(ledger);
+  it.start("c-1");
+  const hasStopped = () => STAYING.some((name) => it.log(name).includes("the ledger has forked"));
+  assert.ok(!(await comesTrue(hasStopped, 8_000)), "a survivor has stopped");
+  await it.pay();
 });

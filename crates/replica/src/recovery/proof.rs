@@ -88,6 +88,15 @@ pub(super) fn ends_a_restart(
     })
 }
 
+/// Our own header, if `theirs` is of another chain that nobody has given up. With a restart, our operator has chosen our
+/// chain over any that closed before it.
+fn contested_by(view: &View, theirs: &Header) -> Result<Option<Header>, Halt> {
+    let changes = view.state.map_changes().iter().rev();
+    let mut later = changes.take_while(|(ours, _)| ours.close_time_ms > theirs.close_time_ms);
+    let ours = view.chain.rival_of(theirs)?;
+    Ok(ours.filter(|_| !later.any(|(_, edit)| edit.restart().is_some())))
+}
+
 impl Recovery {
     /// Whether seals by `sealers` prove a ledger to us, leaving aside what we have accepted ourselves.
     pub(super) fn is_convinced_by(
@@ -158,7 +167,7 @@ impl Recovery {
         theirs: &Header,
         seals: &[Seal],
     ) -> Result<Option<Fork>, Halt> {
-        let Some(ours) = cx.chain.rival_of(theirs)? else {
+        let Some(ours) = contested_by(cx, theirs)? else {
             return Ok(None);
         };
         let roster = cx.roster();
@@ -194,7 +203,7 @@ impl Recovery {
     ) -> Result<Option<Fork>, Halt> {
         let Records { seals, journal } = records;
         for theirs in seals.headers(sequence) {
-            if let Some(ours) = view.chain.rival_of(theirs)?
+            if let Some(ours) = contested_by(view, theirs)?
                 && self.is_convinced_by(view, journal, &seals.sealers(theirs, view.roster()))
             {
                 let on_theirs = seals.on(sequence).filter(|(sealed, _)| *sealed == theirs);
