@@ -546,3 +546,6 @@ One more test changed with these. That of bug 146, which is expected to fail, pa
 
 With [bug 633](bug-633-a-needed-node-without-its-disk-halts-the-network.md), six of seven no longer need an override. So `a_liar_that_claims_to_be_ahead_does_not_keep_a_needed_node_from_naming_its_override` has a rollback margin of 3, which leaves no room,
 and the same assertion. The oracle of consistency no longer holds a node that votes again to what it has lost. A new one demands that the margins are whole without all who did so.
+
+Since [bug 1200](bug-1200-an-upgrade-kept-a-rollback-margin-of-0.md), real validators refuse more edits below protocol 3 than the simulator's do. Those keep the former check, `run_by_charter_alone`, so that
+runs still reach tight maps. No run has moved for it, and only a test of real processes covers the new rule.

@@ -71,16 +71,20 @@ fn an_archive_that_is_slow_or_hangs_holds_none_of_the_apis_workers() {
     let folder = tempfile::tempdir().unwrap();
     let archive = open_archive(folder.path().to_str().unwrap()).unwrap();
     let (workers, began) = (Arc::new(tokio::sync::Semaphore::new(8)), Instant::now());
+    let (gave_up, give_ups) = &mpsc::channel();
     std::thread::scope(|scope| {
         for worker in [(); 8].map(|()| workers.clone().try_acquire_owned().unwrap()) {
             let read = || archive.wait_for::<()>(std::future::pending());
-            scope.spawn(move || crate::archive_readers::work_for_client(worker, read));
+            scope
+                .spawn(move || gave_up.send(crate::archive_readers::work_for_client(worker, read)));
         }
         while workers.available_permits() < 8 && began.elapsed().as_secs() < 60 {
             std::thread::sleep(Duration::from_millis(10));
         }
         let free = workers.available_permits();
+        let are_refused = (0..4).all(|_| give_ups.recv_timeout(Duration::from_secs(60)).is_ok());
         archive.interrupt_after(Duration::ZERO);
         assert_eq!(free, 8);
+        assert!(are_refused, "those beyond the four readers wait for ever");
     });
 }
