@@ -621,6 +621,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1064](bug-1064-erasures-pushed-names-out-of-the-copy.md) | Erasures pushed other names out of the copy |
 | [1065](bug-1065-an-early-import-is-not-in-the-copy.md) | An import before the first start is not in the copy (open) |
 | [1066](bug-1066-a-full-spare-disk-passed-ready.md) | A gateway that could not write its copy passed `/ready` |
+| [1067](bug-1067-a-paused-twins-details-are-called-lost.md) | A paused twin's details are called lost (open) |
 | [1068](bug-1068-a-kill-left-a-gap-in-the-copy.md) | A kill left a gap in the copy |
 | [1069](bug-1069-a-large-copy-was-never-put-back.md) | A large spare copy was never put back |
 | [1071](bug-1071-a-restore-brought-back-a-lost-customers-details.md) | A restore brought back details of a customer who no longer exists (partly open) |

@@ -513,9 +513,9 @@ tightened to "noted as erased", which never passed: a customer's own name and nu
 `books/saving.rs` now erases before it follows the changed profiles, and the test has the stricter assertion again.
 
 With [the spare copy](the-spare-copy.md), a restore of the database alone loses no details. The tests of lost details must still lose them, so `SETBACKS` deletes the copy too, unless a test asks to keep it.
-So do the restores in `holds`, `decisions`, `stuck_payouts`, `treasury_owns_its_parts`, and two in `half_restored`. No assertion changed.
+So do the restores in `holds`, `decisions`, `poison`, `stuck_payouts`, `treasury_owns_its_parts`, and two in `half_restored`. No assertion changed.
 
-So do the restores in `holds`, `decisions`, `stuck_payouts`, `treasury_owns_its_parts`, and the test of bug 849. No assertion changed.
+So do the restores in `holds`, `decisions`, `poison`, `stuck_payouts`, `treasury_owns_its_parts`, and the test of bug 849. No assertion changed.
 
 ## The 18 that had been loosened
 

@@ -135,6 +135,15 @@ describe("with a spare copy", { concurrency: 3 }, () => {
     assert.equal((await get("/v1/customers/ann")).name, "Ann Lee");
   });
 
+  knownBug(1067, test)("a name that only a paused twin has is not called lost", async (t) => {
+    const { north, get } = await open(t, startPair, 2);
+    const failOver = await SETBACKS["a standby that lags"](north);
+    await north.call("PUT", "/v1/customers/ann", { name: "Ann Lee" }, { gateway: 1 });
+    north.gateways[1].signal("SIGSTOP");
+    await failOver();
+    assert.equal((await get("/v1/customers/ann")).details_lost, undefined);
+  });
+
   knownBug(1120, test)("a name outlasts an image of the machine, which has the copy too", async (t) => {
     const { north, backUp, get } = await open(t);
     const restore = await backUp("an image of the machine");

@@ -6,7 +6,7 @@ import { test } from "node:test";
 
 import { Firm } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
-import { whileStopped } from "./setbacks.js";
+import { loseSpare, whileStopped } from "./setbacks.js";
 
 const [REMITTANCES, AT_ONCE] = [34_000, 500];
 
@@ -31,7 +31,7 @@ async function goesOnAfter(t, details) {
   t.diagnostic(`they took ${Date.now() - began} ms`);
   assert.deepEqual((await north.receiver.expect("remittance.received", () => true)).details, details);
 
-  await whileStopped(north, north.database.empty);
+  await whileStopped(north, () => Promise.all([north.database.empty(), loseSpare(north)]));
   const amount = (REMITTANCES / 100).toFixed(2);
   assert.deepEqual(await eventually("the books have gone on", () => north.balances("payee")), { USD: amount });
   assert.equal((await north.settle("/v1/payments", { from: "payee", to: "payee", amount, asset: "USD" })).status, "confirmed");

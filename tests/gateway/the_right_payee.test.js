@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
+import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { beneficiaryOf, frontOf, gate, outcome, person, speakAs, stallScreening } from "./partner_firms.js";
 import { rowsOf, steer, untilItIs } from "./payouts.js";
@@ -49,6 +50,10 @@ test("a beneficiary's name must be the payee's whole name, however it is spelt",
 test("no customer gets a second spelling of a number, with a trunk zero (bug 548)", async () => {
   const { body } = await east.send("PUT", "/v1/customers/zero", { phone: "+2540711000001" });
   assert.match(`${body.code}: ${body.message}`, /^bad_request: .*write \+254711000001/);
+});
+
+knownBug(548, test)("nor of a short number", async () => {
+  assert.equal((await east.send("PUT", "/v1/customers/short", { phone: "+64021123456" })).status, 400);
 });
 
 test("aliases give a partner no more than ten guesses at a name", async () => {
