@@ -6,8 +6,6 @@
 
 **The cause.** Each had kept the others' responses from before any was exposed, and took those for their word that they had accepted nothing. The model assumed that a node knows of its loss when it responds, and a starting node does not.
 
-**The fix.** Only the word of a peer that has itself heard a quorum counts. A node also casts no new vote in a slot that signatures show to be closed.
+**A first mend, since undone.** Only the word of a peer that has itself heard a quorum counts. A node also casts no new vote in a slot that signatures show to be closed.
 
-**What it costs, and what is left.** If two or more of the other five restart while one firm is down and one is wiped, six of seven halt until an override, as they did before.
-
-**The test.** `nobody_votes_again_on_the_word_of_peers_that_are_starting_themselves`, in `sim`.
+**It was ended by undoing** the mend of bug 633. Its test went with that code, and is at the tag `tried/voting-again`.

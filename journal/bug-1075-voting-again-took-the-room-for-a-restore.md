@@ -6,8 +6,6 @@
 
 **The cause.** The check for room took the charter's rollback margin of 0, which those firms never chose.
 
-**The fix.** It takes the presumed margin, as the check of edits does.
+**A first mend, since undone.** It takes the presumed margin, as the check of edits does.
 
-**What it costs, and what is left.** Such a network halts there, like a new one.
-
-**The test.** `five_of_six_have_no_room_for_that_and_halt`, in `sim`.
+**It was ended by undoing** the mend of bug 633. Its test went with that code, and is at the tag `tried/voting-again`.

@@ -6,8 +6,6 @@
 
 **The cause.** A node without its journal may start though its address is in use, since it was sure to cast no vote until it had caught up and been refused. Voting again broke that.
 
-**The fix.** A node that starts so never votes again by itself.
+**A first mend, since undone.** A node that starts so never votes again by itself.
 
-**What it costs, and what is left.** One that has really moved, and is needed, waits until its old port is free and it is restarted, or for an override.
-
-**The test.** `a_node_that_may_be_a_second_copy_does_not_vote_again`, in `sim`.
+**It was ended by undoing** the mend of bug 633. Its test went with that code, and is at the tag `tried/voting-again`.

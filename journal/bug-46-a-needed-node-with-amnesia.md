@@ -19,7 +19,7 @@ the least that the argument allows: one window of ledgers, which an idle network
 **Weighed and not built: flagged votes.** On a map with room, a node with amnesia could vote at once and flag its votes, if a quorum may count only one flagged firm. One spare firm is not enough for that: two flagged firms can each vote twice,
 in opposite order, in two quorums that each count one of them. So it takes two spare firms in every overlap of quorums, beside the safety margin and the room for a restored machine. With one liar, a flat map needs an overlap of five firms, as in `6 of 7`,
 and the maps that small networks use have no such room. The flag would have to be signed, and so be in every certificate and proof, and each reader would have to count it. A map with that much room can instead give each firm three validators, and the override
-remains. So the halt is [a stated limit](../docs/safety.md#5-without-a-quorum-nodes-wait). [Bug 633](bug-633-a-needed-node-without-its-disk-halts-the-network.md) has since used that room without a flag.
+remains. So the halt is [a stated limit](../docs/safety.md#5-without-a-quorum-nodes-wait).
 
 **Mended: a laggard whose one commit certificate was damaged or pruned.** The survivor fetched the damaged ledger again, which comes without a certificate, and its partner then left.
 Since [bug 92](bug-92-fewer-retired-keys-mislead.md), most values name the header one window before them. So a laggard replays up to that on one recent certificate, and needs each slot's own only for the last window,

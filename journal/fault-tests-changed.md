@@ -519,7 +519,7 @@ So do the restores in `holds`, `decisions`, `poison`, `stuck_payouts`, `treasury
 
 ## The 18 that had been loosened
 
-Each was tried in its earlier form where that can still be written. These verdicts are those of the author of the changes, and nobody else has checked them yet.
+Each was tried in its earlier form where that can still be written. A reader who wrote none of it checked the verdicts against the diffs, and ran nothing. That reader's findings follow the table.
 
 | Loosened in | What | Verdict |
 | --- | --- | --- |
@@ -544,8 +544,14 @@ Each was tried in its earlier form where that can still be written. These verdic
 
 One more test changed with these. That of bug 146, which is expected to fail, passed on one build because its three seeds were lucky. It now tries up to twelve, with the same bound.
 
-With [bug 633](bug-633-a-needed-node-without-its-disk-halts-the-network.md), six of seven no longer need an override. So `a_liar_that_claims_to_be_ahead_does_not_keep_a_needed_node_from_naming_its_override` has a rollback margin of 3, which leaves no room,
-and the same assertion. The oracle of consistency no longer holds a node that votes again to what it has lost. A new one demands that the margins are whole without all who did so.
+The reader found the verdicts true, with these remarks. Those on `797d7a88`, `f37beb45`, `ba9762ab` and `1973b566` were not checked, nor were four that admit to being looser.
+
+- The new exception of the oracle of proofs is a little wider than needed, since damage to any file brings it on.
+- The test of the shipped rules asks for them in only 25 of 500 plans.
+- The equivocator's earlier form had 12 seeds, and this has 48. It failed at the third. The test that passes still gives three chances, and all that pass still have refusals at 2 µs.
+- At 1,000 requests a second, nothing shows that answers come back once the flood stops. The test at 5,000 does.
+- The test of bug 146 is as strict on the node, but its seeds were changed after an unwanted result.
+- Of the node's other tests, `an_archive_that_is_slow_or_hangs…` is stricter on workers, but no longer shows that the waiting requests get an answer. The rest are as strict or stricter.
 
 Since [bug 1200](bug-1200-an-upgrade-kept-a-rollback-margin-of-0.md), real validators refuse more edits below protocol 3 than the simulator's do. Those keep the former check, `run_by_charter_alone`, so that
 runs still reach tight maps. No run has moved for it, and only a test of real processes covers the new rule.

@@ -329,7 +329,6 @@ impl Node {
             key: key.clone(),
             seed: rand::random(),
             override_amnesia_from: config.override_amnesia_from,
-            may_be_a_copy: old_address.is_some(),
             newest_protocol: config
                 .newest_protocol
                 .unwrap_or(u16::MAX)

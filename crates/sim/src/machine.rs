@@ -33,7 +33,6 @@ pub struct Machine {
     pub incarnations: u64,
     pub override_amnesia_from: Option<u64>,
     pub fetch_history_from: u64,
-    pub lacks_its_address: bool,
     /// The newest version of the protocol that its program can run.
     pub newest_protocol: u16,
     /// The restarts of the network that its operator has installed.

@@ -14,14 +14,12 @@ mod minimum;
 mod opponents;
 mod parties;
 mod prices;
-mod room;
 mod splitting;
 
 pub use blocking::{find_blocking_set, smallest_blocking_set};
 pub use margins::{find_small_quorum, find_small_slice, halting_outages};
 pub use minimum::Minimum;
 pub use parties::Parties;
-pub use room::has_room_for;
 pub use splitting::{Split, find_split, smallest_split};
 
 /// Asked every few microseconds of a search, which gives up on the first `false`.

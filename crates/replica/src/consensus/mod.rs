@@ -300,14 +300,9 @@ impl Consensus {
     /// Whether we could vote in `slot`, once recovery has heard a quorum. After amnesia the whole window waits for the
     /// fence, so that a node that votes again can help in every slot.
     pub fn may_vote(&self, view: &View, slot: u64) -> bool {
-        view.tip() >= self.journal.fence()
-            && self.journal.is_complete_for(slot)
-            && self.could_vote_but_for_amnesia(view, slot)
-    }
-
-    pub fn could_vote_but_for_amnesia(&self, view: &View, slot: u64) -> bool {
         view.membership.is_validator()
-            && slot > self.journal.once_applied()
+            && view.tip() >= self.journal.fence()
+            && self.journal.is_complete_for(slot)
             && view.can_follow_slots()
             && !self.awaits_replay(view, slot)
     }

@@ -151,10 +151,6 @@ impl Consensus {
         }
     }
 
-    pub fn resume_forgotten(&mut self, slot: u64) {
-        self.journal.resume_forgotten(slot);
-    }
-
     /// Begins SCP anew for `slot` from our journal, and tells it all that we have heard.
     pub fn restart_scp(&mut self, cx: &mut Context, slot: u64, may_sign: bool, seals: &SealBook) {
         if may_sign && self.journal.overridden_slots().contains(&slot) {

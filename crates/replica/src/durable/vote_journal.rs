@@ -250,9 +250,9 @@ impl VoteJournal {
         Some(height).filter(|height| !self.has_amnesia() && *height >= self.fence())
     }
 
-    /// The slots below our height in which we have neither accepted a commit nor applied a ledger. Up to the fence we cannot tell.
+    /// The slots below our height in which we have neither accepted a commit nor applied a ledger.
     pub fn gaps(&self, tip: u64) -> Vec<u64> {
-        (tip.max(self.once_applied()).max(self.fence()) + 1..self.height(tip).unwrap_or(0))
+        (tip.max(self.once_applied()) + 1..self.height(tip).unwrap_or(0))
             .filter(|slot| self.accepted_commit(*slot).is_none() && self.pledged(*slot).is_none())
             .collect()
     }

@@ -12,8 +12,6 @@ pub struct Config {
     /// counts as a liar in those slots. For an operator whose network cannot go on without this node. It acts once,
     /// and only if it was made after the node had found its loss.
     pub override_amnesia_from: Option<u64>,
-    /// Another program has this node's address, and may be running under its key. It then never votes again by itself.
-    pub may_be_a_copy: bool,
     /// The newest version of the protocol that this node says it can run. It stops if the network moves past it.
     pub newest_protocol: u16,
     /// The restarts of the network that the operator has installed. One without a proof can break safety.

@@ -5,7 +5,7 @@
 //! Reads wait until we have applied as far. We sign only in the window after our tip, so whatever we have forgotten is at
 //! most a window past the height: that is the *fence*. A liar who inflates its own height is simply not in that quorum.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use trellis_ledger::{Hash, MAX_WINDOW, PublicKey, Signature};
 use trellis_quorum::NodeSet;
@@ -100,43 +100,19 @@ impl Handshake {
     /// The validators that say they have accepted a commit in `slot`, or with `accepted` false, that they have not.
     pub fn responders(&self, view: &View, slot: u64, accepted: bool) -> NodeSet {
         let has_accepted = |it: &Response| Some(it.height? >= slot && !it.gaps.contains(&slot));
-        self.responders_that(view, |it| has_accepted(it) == Some(accepted))
-    }
-
-    /// Whether we have come as far as so many responders that our own word would complete a quorum.
-    pub fn lacks_only_us(&self, view: &View) -> bool {
-        let reached = self.responders_up_to(view, view.tip());
-        (view.membership).is_quorum(&(reached | view.membership.only_me()))
-    }
-
-    /// The validators that say they have come no further than `height`.
-    pub fn responders_up_to(&self, view: &View, height: u64) -> NodeSet {
-        self.responders_that(view, |it| it.height.is_some_and(|theirs| theirs <= height))
-    }
-
-    pub fn responders_without_a_height(&self, view: &View) -> NodeSet {
-        self.responders_that(view, |it| it.height.is_none())
-    }
-
-    /// The responders that had yet to hear a quorum themselves, and so to find out whether their disks are old.
-    pub fn starting_responders(&self, view: &View) -> NodeSet {
-        self.responders_that(view, |it| it.starting)
-    }
-
-    fn responders_that(&self, view: &View, test: impl Fn(&Response) -> bool) -> NodeSet {
-        let chosen = self.responses.iter().filter(|(_, it)| test(it));
-        chosen
+        self.responses
+            .iter()
+            .filter(|(_, it)| has_accepted(it) == Some(accepted))
             .filter_map(|(key, _)| view.roster().validator(key))
             .collect()
     }
 
-    pub fn heights(&self) -> BTreeSet<u64> {
-        self.responses.values().filter_map(|it| it.height).collect()
-    }
-
-    /// Whether every peer has had its time to respond.
-    pub fn has_waited(&self, now: Now) -> bool {
-        now.steady_ms >= self.began_ms + MAX_HANDSHAKE_WAIT_MS
+    /// Whether we have come as far as so many responders that our own word would complete a quorum.
+    pub fn lacks_only_us(&self, view: &View) -> bool {
+        let is_reached = |it: &Response| it.height.is_some_and(|height| height <= view.tip());
+        let reached = self.responses.iter().filter(|(_, it)| is_reached(it));
+        let reached = reached.filter_map(|(key, _)| view.roster().validator(key));
+        (view.membership).is_quorum(&(NodeSet::from_iter(reached) | view.membership.only_me()))
     }
 
     /// The other validators that have not responded.
@@ -319,7 +295,7 @@ impl Recovery {
     /// Whether a quorum lacks only the responses of `sealers`, who have closed a slot and may since have left for good.
     /// We may then vote in that slot: it is decided, and nodes that need us could not get past it otherwise.
     pub(super) fn has_heard_all_but(&self, view: &View, sealers: NodeSet) -> bool {
-        let has_waited = self.handshake.has_waited(view.now);
+        let has_waited = view.now.steady_ms >= self.handshake.began_ms + MAX_HANDSHAKE_WAIT_MS;
         let (Some(me), true) = (view.membership.me, has_waited && !sealers.is_empty()) else {
             return false;
         };
@@ -337,7 +313,7 @@ impl Recovery {
             let node = view.roster().validator(key)?;
             (response.height.is_some() || acceptors.contains(node)).then_some(node)
         });
-        self.handshake.has_waited(view.now)
+        view.now.steady_ms >= self.handshake.began_ms + MAX_HANDSHAKE_WAIT_MS
             && (view.membership).is_quorum(&(NodeSet::from_iter(heard) | view.membership.only_me()))
     }
 
@@ -359,7 +335,7 @@ impl Recovery {
         if cx.is_due(handshake.asked_ms + ASK_AGAIN_MS) {
             handshake.ask_again(cx);
         }
-        let Some(height) = handshake.height(cx, journal).or(self.voting_again.height) else {
+        let Some(height) = handshake.height(cx, journal) else {
             return Ok(None);
         };
         handshake.heard_quorum = true;

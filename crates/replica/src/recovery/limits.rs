@@ -22,11 +22,6 @@ pub(super) const OVERRIDE_ADVICE_MS: u64 = 5 * OVERDUE_MS;
 /// that long, and for this much more.
 pub(super) const PROOF_GRACE_MS: u64 = 30_000;
 
-/// A node with amnesia searches for room to vote in for this many steps, of a few microseconds each, and otherwise finds none...
-pub(super) const ROOM_CHECK_STEPS: u64 = 50_000;
-/// ...and for this many sets of suspects under one map, however often liars change their responses.
-pub(super) const MAX_ROOM_CHECKS: usize = 64;
-
 // Getting headers.
 
 /// Nearer than this, peers still have the bodies in memory, and the open slot finishes by their seals.

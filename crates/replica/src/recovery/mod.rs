@@ -28,7 +28,6 @@ mod resolver;
 mod seals_prove_only_what_they_must;
 mod snapshot;
 mod sources;
-mod voting_again;
 
 use trellis_ledger::PublicKey;
 use trellis_quorum::NodeSet;
@@ -40,7 +39,6 @@ use self::relaying::Relaying;
 use self::repair::Repair;
 use self::snapshot::SnapshotSync;
 use self::sources::Sources;
-use self::voting_again::VotingAgain;
 use crate::common::progress::SlotProgress;
 use crate::context::{Context, View};
 use crate::durable::vote_journal::VoteJournal;
@@ -55,7 +53,6 @@ pub(crate) use proof::Records;
 pub(crate) struct Recovery {
     handshake: Handshake,
     relaying: Relaying,
-    voting_again: VotingAgain,
     catch_up: CatchUp,
     snapshot: SnapshotSync,
     repair: Repair,
@@ -78,7 +75,6 @@ impl Recovery {
         Recovery {
             handshake: Handshake::new(cx.rng.next_hash(), cx.now),
             relaying: Relaying::default(),
-            voting_again: VotingAgain::default(),
             catch_up: CatchUp::default(),
             snapshot: SnapshotSync::new(cx),
             repair: Repair::new(),

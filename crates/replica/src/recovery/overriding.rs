@@ -71,7 +71,7 @@ impl Recovery {
     }
 
     /// The last ledger that signatures show to have been closed. We signed in a slot only a window after some ledger.
-    pub(super) fn last_known_ledger(&self, view: &View, journal: &VoteJournal) -> u64 {
+    fn last_known_ledger(&self, view: &View, journal: &VoteJournal) -> u64 {
         let signed = self.handshake.forgotten_slot.max(journal.reach());
         let ledger = signed.saturating_sub(view.window());
         ledger.max(self.sealed_up_to)

@@ -245,13 +245,6 @@ impl Replica {
         let view = &self.shared.view();
         self.recovery.lets_us_vote_in(view, self.seals.book(), slot)
             && self.consensus.may_vote(view, slot)
-            || self.recovery.may_vote_again_in(slot)
-                && self.consensus.could_vote_but_for_amnesia(view, slot)
-    }
-
-    /// Whether we sign in slots whose votes we may have forgotten, since the network needs us and the map has room.
-    pub fn is_voting_again(&self) -> bool {
-        self.recovery.is_voting_again()
     }
 
     fn may_sign_in(&self, slot: u64) -> bool {
@@ -259,20 +252,13 @@ impl Replica {
     }
 
     /// Whether we may sign in the slot after the tip because we hold its commit certificate. SCP then signs only an
-    /// acceptance. That takes an override from a later slot, peers that are waiting under one, or room on the map.
+    /// acceptance. That takes an override from a later slot, or peers that are waiting under one.
     fn may_accept(&self) -> bool {
         let (view, journal) = (&self.shared.view(), self.consensus.journal());
         let slot = view.tip() + 1;
         if self.consensus.may_vote(view, slot) {
             let acceptors = self.consensus.acceptors_of_committed();
             return acceptors.is_some_and(|it| self.recovery.has_responses(view, it));
-        }
-        if self.is_voting_again() {
-            return self
-                .consensus
-                .committed()
-                .is_some_and(|value| !journal.contradicts(slot, value))
-                && self.consensus.could_vote_but_for_amnesia(view, slot);
         }
         let is_allowed = |value| self.recovery.may_accept_again(view, journal, value);
         self.held_commit().is_some_and(is_allowed)

@@ -81,7 +81,6 @@ impl Replica {
             .recovery
             .step_override(cx, self.consensus.journal(), slot);
         self.consensus.record(overridden);
-        (self.recovery).step_voting_again(cx, self.consensus.journal(), slot);
         let fence = self.recovery.step_handshake(cx, self.consensus.journal())?;
         self.consensus.record(fence);
         Ok(())
@@ -284,9 +283,6 @@ impl Replica {
 
     fn restart_scp(&mut self, slot: u64) {
         let (voting, seals) = (self.may_sign_in(slot), self.seals.book());
-        if voting && self.is_voting_again() {
-            self.consensus.resume_forgotten(slot);
-        }
         self.consensus
             .restart_scp(&mut self.shared.context(), slot, voting, seals);
         if voting && !self.may_vote_in(slot) {

@@ -144,7 +144,6 @@ impl TestNode {
             key: secret(ME),
             seed: [1; 32],
             override_amnesia_from,
-            may_be_a_copy: false,
             newest_protocol: NEWEST_PROTOCOL,
             restarts: Restarts::default(),
             tuning,

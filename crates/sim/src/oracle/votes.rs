@@ -56,11 +56,6 @@ impl Votes {
         self.said.last_key_value().map_or(0, |(slot, _)| *slot)
     }
 
-    pub fn has_forgotten_in(&self, slot: u64) -> bool {
-        let mut signed = self.signed.get(&slot).into_iter().flatten();
-        signed.any(|it| it.memory != Memory::Held)
-    }
-
     pub fn has_signed(&self, envelope: &Envelope) -> bool {
         let mut signed = self.signed.get(&envelope.slot).into_iter().flatten();
         signed.any(|it| it.envelope == *envelope)

@@ -82,7 +82,6 @@ impl World {
             key,
             seed: self.rng.bytes(),
             override_amnesia_from,
-            may_be_a_copy: machine.lacks_its_address,
             newest_protocol: machine.newest_protocol,
             restarts: trellis_ledger::trust::Restarts::new(machine.restarts.clone()),
             tuning: self.plan.tuning,

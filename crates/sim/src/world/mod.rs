@@ -22,7 +22,6 @@ mod power_cuts;
 mod signing;
 mod timing;
 mod turn;
-mod voting_again;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -119,8 +118,6 @@ pub struct World {
     told: Option<Vec<(u64, Hash, Answer)>>,
     meter: Option<Meter>,
     fairness: Fairness,
-    /// By slot, the nodes that have voted there in spite of amnesia, and with no override.
-    voted_again: BTreeMap<u64, NodeSet>,
     /// Folds in the time, place and outcome of every turn.
     fingerprint: u64,
 }
@@ -166,7 +163,6 @@ impl World {
                 runs: 1,
                 ..Tally::default()
             },
-            voted_again: BTreeMap::new(),
             fingerprint: 0,
             capacity: plan.hardware.map(|it| Capacity::new(it, machines.len())),
             traffic: AccountTraffic::new(plan.seed),
@@ -277,11 +273,6 @@ impl World {
     /// From its next start on, the machine fetches no ledger before `first` that a snapshot has let it skip.
     pub fn leave_out_history(&mut self, machine: usize, first: u64) {
         self.machines[machine].fetch_history_from = first;
-    }
-
-    /// From its next start on, the machine finds its address in use.
-    pub fn take_address_of(&mut self, machine: usize) {
-        self.machines[machine].lacks_its_address = true;
     }
 
     /// The whole plan: faults, healing, progress.
@@ -463,7 +454,6 @@ fn machines(
             incarnations: 0,
             override_amnesia_from: None,
             fetch_history_from: 1,
-            lacks_its_address: false,
             restarts: Vec::new(),
             newest_protocol: plan.charter.protocol + u16::from(!plan.outdated.contains(node)),
             fault_state,

@@ -193,9 +193,6 @@ impl World {
         self.fingerprint =
             (self.fingerprint.rotate_left(5) ^ now_ms << 24 ^ (at << 12 ^ effects.len()) as u64)
                 .wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        if counters.statements_signed > before.1.statements_signed {
-            self.check_voting_again(at)?;
-        }
         self.check_turns_statements(at, counters.statements_signed - before.1.statements_signed);
         self.check_acceptance(at, before);
         if let Err(halt) = self.check_reads(at)? {

@@ -80,22 +80,22 @@ fn a_liar_that_alone_satisfies_a_needed_node_cannot_make_it_decide_a_made_up_val
 #[test]
 fn a_liar_that_claims_to_be_ahead_does_not_keep_a_needed_node_from_naming_its_override() {
     for seed in TWO_SEEDS {
-        let mut plan = with_liars(seed, Graph::flat(6, 7), &[(6, Lie::BadHistory)]);
-        // That leaves no room for the node to vote by itself.
-        plan.charter.rollback_margin = 3;
-        play(plan, |world| {
-            // Where the stuck slot has a commit certificate, anyone's claim rightly puts the advice later.
-            let (machines, to) = (Vec::from_iter(0..7), Topic::Proposals);
-            let held_up = world.begin(Fault::Deaf { machines, to });
-            world.run_for(1_000)?;
-            world.begin(crash([5], Aftermath::Synced));
-            world.restart([0], Aftermath::Empty);
-            world.end(held_up);
-            world.run_for(5_000)?;
-            let slot = world.height() + 1;
-            world.forge(6, &[0], Summary::bare(slot + 9).into());
-            let advice = |world: &World| world.status(0)?.slot.override_amnesia_from;
-            world.wait_for("the advice", |world| advice(world) == Some(slot))
-        });
+        play(
+            with_liars(seed, Graph::flat(6, 7), &[(6, Lie::BadHistory)]),
+            |world| {
+                // Where the stuck slot has a commit certificate, anyone's claim rightly puts the advice later.
+                let (machines, to) = (Vec::from_iter(0..7), Topic::Proposals);
+                let held_up = world.begin(Fault::Deaf { machines, to });
+                world.run_for(1_000)?;
+                world.begin(crash([5], Aftermath::Synced));
+                world.restart([0], Aftermath::Empty);
+                world.end(held_up);
+                world.run_for(5_000)?;
+                let slot = world.height() + 1;
+                world.forge(6, &[0], Summary::bare(slot + 9).into());
+                let advice = |world: &World| world.status(0)?.slot.override_amnesia_from;
+                world.wait_for("the advice", |world| advice(world) == Some(slot))
+            },
+        );
     }
 }
