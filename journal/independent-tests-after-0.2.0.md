@@ -11,25 +11,30 @@ Each test was made by someone who had not written the code, on the real programs
 | `aa11cde8` | The mends to restores, tools, wallets and archives | 870 to 876. Four came from a mend |
 | `aa11cde8` | The mends to payments, remittances, the treasury, forms and files | 885 to 891. Four came from a mend |
 | `6abe15ab` | The mends to personal details, searches and half restores, and every changed test | 900 to 902. Two came from a mend |
+| `c4a70cc3` | Clients' requests against every promise, in eight campaigns | 1001 to 1007 |
+| `c4a70cc3` | The core, and the node operator's tools | 1020 to 1027 |
+| `c4a70cc3` | The back office, connectors, wallets and the SDK | 1040 to 1055. Four came from a mend |
+| `0ae6cf61`, with the mend of 633 | The mends to the gateway, above all the spare copy, and their changed tests | 1060 to 1071. Nearly all are faults of those mends |
+| The same | The mends to nodes, and their changed tests | 1073 to 1078. The first was a fork, so the mend of 633 was undone |
+| The same | The mends to wallets and accounts, and their changed tests | 1086 to 1094. Two paid a key twice |
 
 For many mends, the independent test only ran the first case again: 310 to 312, 315, 321 to 323, 326 to 330, 332 to 334, 401 to 403, 405 and 408 to 410. Nobody independent has tried
-320, 324, 337, 338, the mends to nodes, or most of the 600s and 700s.
+the mends of 1060 to 1094, the veto of a recovery (1100), or many of the 600s and 700s. The mends of 1003, 1042 to 1051 and 1125, and those to the treasury's old data, were only read.
 
 ## The promises at `2185c953`
 
 Of 217 promises, 85 held and 21 broke. Another 68 held in that check, but had a known bug which it did not stage, and 43 were not exercised. "Held" often rests on one plain case.
-Five of the 21 were false alarms: its clients never decided the credits that a restore had left for a person. The check has not been repeated on the mended programs.
+Five of the 21 were false alarms: its clients never decided the credits that a restore had left for a person. At `c4a70cc3`, [159 held, 32 held in part, 12 broke and 14 were not exercised](promises-at-c4a70cc3.md).
 
 ## Leads that nobody has followed
 
-- An archive with damaged headers, snapshots or restore points passes its audit.
-- `archive receipt` with a wrong `--ledger` says that no ledger has the payment. `wallet connect` takes a firm that does not exist.
 - Bug 823 probably also follows from a plain disk budget, once 65,536 headers are pruned.
-- A node that is cut off gives a closing balance for a period that it has not seen end.
-- One firm can block an admission by naming a watcher after the newcomer.
-- `wind-up` may call an account empty when a negative `_suspense` cancels what customers are owed.
-- With screening, a restore at an issuer holds a redemption's credit for a person, while the firm sees `awaiting_issuer`.
-- A customer whose creation and block were both given up by a restart came back unblocked.
-- A `retry` before a payout's approval turned off the check of bug 309, and paid a number's new holder. It was seen once.
-- An erasure cancels open payouts, also for a token that may not cancel them.
-- The SDK may share bugs 842 and 844.
+- Some replies of gateways took over 21 s on starved processors. Only those in a stall were traced (1007).
+- Bug 335 may come back if an existing customer becomes the reserve.
+- A cancelled funding stays `paying` at the issuer until a person decides its review.
+- The row `ana,1,200.00` under the heading `to,note,amount` is read as 200.00.
+- The treasury's form may share bug 1042. The SDK's `exchange` may drop `wants.reference`.
+- An archive once failed its audit just after its node had crossed a restart by snapshot.
+- A gateway's reads once got `try_later` while `/ready` passed, as both its nodes restarted in a stall.
+- The first order after a restart that gave up a wallet's baton once ended `expired`.
+- `recovery send` of a superseded file says that the account has the key.
