@@ -186,6 +186,10 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [a-back-end-from-the-book](a-back-end-from-the-book.md) | No decision: what a newcomer tripped over in payouts and merchants |
 | [pinning-posting](pinning-posting.md) | Store logs as 0.2.0 wrote them, and pin what posting makes of them |
 | [independent-tests-after-0.2.0](independent-tests-after-0.2.0.md) | What each independent test covered and found, and the leads that are left |
+| [showing-only-the-present](showing-only-the-present.md) | A node answers only from a chain that it has shown to be the present one |
+| [gateway-fault-tests-restored](gateway-fault-tests-restored.md) | A verdict on each of the gateway's fault tests that had been loosened |
+| [known-faults-of-gateways](known-faults-of-gateways.md) | A verdict on the faults of gateways that were known from reading |
+| [promises-at-c4a70cc3](promises-at-c4a70cc3.md) | An independent verdict on each of the 217 promises |
 | [what-the-mends-cost](what-the-mends-cost.md) | Keep the checks on a payment's path, which take the p99 within a firm from 1.1 to 2.1 s |
 
 ## Bugs
@@ -663,3 +667,65 @@ These describe mechanisms that are gone.
 Some other entries are superseded in part. The pace, timeouts and choice of leaders in [overlapping-slots](overlapping-slots.md), [cheap-slots](cheap-slots.md) and
 [what-the-window-broke](what-the-window-broke.md) gave way to [congestion-collapse](congestion-collapse.md) and [leaders-from-the-ledger](leaders-from-the-ledger.md). Versions 2 and 3 of the protocol in
 [changing-the-rules](changing-the-rules.md) and [changes-under-load](changes-under-load.md) went with [one-protocol](one-protocol.md).
+| [1004](bug-1004-a-database-that-is-down-was-bad-input.md) | A command called a database that is down bad input |
+| [1005](bug-1005-a-new-issuer-cannot-issue.md) | `wallet issue` refuses a new issuer |
+| [1006](bug-1006-a-new-reserve-stranded-a-redemption.md) | A new reserve stranded a paid redemption |
+| [1007](bug-1007-an-open-remittance-waited-20-seconds.md) | A remittance that was open at a stall waited 20 s |
+| [1020](bug-1020-a-slow-archive-blocked-other-reads.md) | A slow archive blocked other reads |
+| [1021](bug-1021-a-hung-archive-silenced-the-disk-alerts.md) | A hung archive silenced the alerts of the disk |
+| [1022](bug-1022-a-frozen-log-held-clients.md) | A frozen disk with the log on it held clients |
+| [1023](bug-1023-a-mended-sector-failed-the-audit.md) | A mended sector failed the audit |
+| [1024](bug-1024-a-motion-before-a-restart-strands-new-nodes.md) | A motion before a restart stranded new nodes |
+| [1025](bug-1025-a-new-node-gave-no-receipt-for-a-pruned-ledger.md) | A new node gave no receipt for a pruned ledger |
+| [1027](bug-1027-a-void-plan-held-for-a-wallet.md) | A void plan still held for a wallet |
+| [1040](bug-1040-a-stalled-node-denied-an-asset.md) | A stalled node made a wallet deny an asset |
+| [1042](bug-1042-a-reload-paid-a-refused-refund.md) | A reload paid a refund that had been refused |
+| [1043](bug-1043-an-allowed-refund-was-hidden.md) | An allowed refund was hidden |
+| [1044](bug-1044-a-block-was-called-unsaved.md) | A block that held was called unsaved |
+| [1045](bug-1045-a-payers-statement-lacks-a-requests-reference.md) | A payer's statement lacks the reference of another firm's request |
+| [1046](bug-1046-a-moved-space-paid-another-person.md) | A moved space paid another person |
+| [1048](bug-1048-a-payees-receipt-proved-nothing.md) | A payee's receipt for a remittance within the firm proved nothing |
+| [1049](bug-1049-a-refused-request-looked-paid.md) | A request whose credit was refused looked paid |
+| [1051](bug-1051-an-old-page-undid-a-refusal.md) | An old page undid a colleague's refusal |
+| [1073](bug-1073-exposed-nodes-took-each-others-word.md) | Nodes that were put back together voted again on each other's word, and forked |
+| [1074](bug-1074-a-far-node-never-served-after-a-pause.md) | A node three links away never served again after a pause |
+| [1075](bug-1075-voting-again-took-the-room-for-a-restore.md) | In an upgraded network, voting again took the room for a restore |
+| [1076](bug-1076-a-node-that-votes-again-is-accused.md) | Evidence can name an honest node that has voted again |
+| [1077](bug-1077-a-second-copy-voted-again.md) | A second copy of a node voted before it was refused |
+| [1078](bug-1078-a-refused-threshold-was-advised.md) | A refused threshold was advised |
+| [1086](bug-1086-to-1094-ways-round-the-wallets-mends.md) | Ways round the wallets' mends |
+| [1089](bug-1089-a-gone-node-stopped-the-restarted-network.md) | A gone firm's node stopped the restarted network |
+| [1100](bug-1100-a-lost-key-kept-the-money.md) | A lost signing key kept all of an account's money |
+| [1101](bug-1101-a-restored-journal-paid-again.md) | Four ways in which a restored journal still paid again |
+| [1102](bug-1102-a-wallet-took-one-nodes-word.md) | A wallet took one node's word for a final answer |
+| [1103](bug-1103-a-node-could-stop-a-wallet.md) | One node could stop a wallet until `resume` |
+| [1104](bug-1104-a-wallet-relied-on-no-firm.md) | `wallet connect` took a firm that does not exist |
+| [1140](bug-1140-a-rebuild-dropped-a-limit.md) | A rebuild dropped a limit that a restart had given up |
+| [1141](bug-1141-a-lost-answer-was-never-told.md) | Nothing told of an answer that was lost before it was saved |
+| [1142](bug-1142-an-outage-used-up-the-look-ups.md) | An outage stopped remittances to new payees for a day |
+| [1143](bug-1143-a-lapsed-payment-read-as-paid.md) | A payment that lapsed read as paid in the printed log |
+| [1144](bug-1144-senders-use-up-a-firms-look-ups.md) | Senders can use up their firm's look-ups |
+| [1145](bug-1145-a-restart-revokes-a-token-only-locally.md) | A restart with a timeless file revokes a token only at one gateway |
+| [1146](bug-1146-a-partner-can-claim-any-number.md) | A partner can say that it has any number of one country |
+| [1147](bug-1147-a-restore-renews-a-partners-allowance.md) | A restore renews a partner's allowances |
+| [1148](bug-1148-a-restart-forgives-a-desk.md) | A restart forgives a desk that broke its quote |
+| [1149](bug-1149-reconciliation-misses-a-forged-transfer.md) | Reconciliation misses money that was moved with entries to fit |
+| [1150](bug-1150-reconciliation-missed-the-view.md) | Reconciliation did not check each customer's balance in the view |
+| [1151](bug-1151-unpaid-offers-hold-up-a-request.md) | A partner's unpaid offers hold up a payment request |
+| [1170](bug-1170-a-needless-override.md) | A cut or one liar made a node advise an override that it did not need |
+| [1171](bug-1171-a-proof-gave-a-node-amnesia.md) | A liar could give a sound validator amnesia, in two more ways |
+| [1172](bug-1172-acknowledgements-came-too-late.md) | Over long paths, ledgers closed and took no payment |
+| [1173](bug-1173-a-relayed-node-kept-saying-stalled.md) | A node behind relays turned its clients away in every slot |
+| [1175](bug-1175-dear-refusals-halve-an-overloaded-network.md) | Dear refusals take an overloaded network's capacity |
+| [1176](bug-1176-an-equivocator-is-not-always-caught.md) | An equivocating leader is not always caught at the first chance |
+| [1200](bug-1200-an-upgrade-kept-a-rollback-margin-of-0.md) | An upgraded network kept a rollback margin of 0 unawares |
+| [1201](bug-1201-reads-went-backward-after-a-snapshot-with-memory.md) | Reads went backward after a snapshot with memory |
+| [1202](bug-1202-an-archive-served-a-forked-chain.md) | An archive served a forked chain |
+| [1203](bug-1203-a-closing-balance-for-an-open-period.md) | A statement gave a closing balance for a period that had not ended |
+| [1204](bug-1204-an-audit-skipped-headers-and-snapshots.md) | An audit passed an archive with damaged headers, snapshots or restore points |
+| [1205](bug-1205-a-wrong-ledger-denied-a-payment.md) | A search of the wrong ledger denied a payment |
+| [1206](bug-1206-a-watchers-name-blocked-an-admission.md) | One firm could block an admission by a watcher's name |
+| [1207](bug-1207-a-stop-took-over-20-seconds.md) | A node took over 20 s to stop |
+| [1208](bug-1208-a-flood-of-handshakes.md) | One address could keep the API's thread busy with handshakes |
+| [1209](bug-1209-retired-keys-fool-a-new-reader.md) | Retired keys fool a reader that has only the genesis |
+| [1230](bug-1230-full-machines-had-no-slack.md) | A large network on full machines had no slack for liars |
