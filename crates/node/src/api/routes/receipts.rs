@@ -130,13 +130,14 @@ pub(super) async fn receipt(
         Ok((
             receipt.ok_or_else(|| not_in(sequence))?,
             api.roster_after(&view, query.map_after.unwrap_or(sequence - 1))?,
-            match query.map_after {
-                Some(_) => [None, None],
-                None => [roster_of_restart(api, &view, sequence), Some(view.roster)],
-            },
+            query
+                .map_after
+                .is_none()
+                .then(|| roster_of_restart(api, &view, sequence))
+                .flatten(),
         ))
     });
-    let (mut receipt, mut roster, later_maps) = unsealed.await?;
+    let (mut receipt, mut roster, restarted) = unsealed.await?;
     if let Some(firm) = query
         .firm
         .as_ref()
@@ -147,11 +148,10 @@ pub(super) async fn receipt(
     }
     let firm = query.firm.unwrap_or(own_firm);
     let mut seals = enough_seals(&api, &receipt.header, &roster, &firm).await;
-    for later in later_maps.into_iter().flatten() {
-        if seals.is_err() && later.hash() != roster.hash() && later.map().firm(&firm).is_some() {
-            roster = later;
-            seals = enough_seals(&api, &receipt.header, &roster, &firm).await;
-        }
+    let restarted = restarted.filter(|it| it.map().firm(&firm).is_some());
+    if let (Err(_), Some(restarted)) = (&seals, restarted) {
+        roster = restarted;
+        seals = enough_seals(&api, &receipt.header, &roster, &firm).await;
     }
     let seals = seals?;
     let as_of = seals.sequence;
