@@ -553,5 +553,7 @@ The reader found the verdicts true, with these remarks. Those on `797d7a88`, `f3
 - The test of bug 146 is as strict on the node, but its seeds were changed after an unwanted result.
 - Of the node's other tests, `an_archive_that_is_slow_or_hangs…` is stricter on workers, but no longer shows that the waiting requests get an answer. The rest are as strict or stricter.
 
+After that reading, the response in `a_request_is_answered_and_it_and_its_response_are_passed_on_for_one_hop` got the nonce of its request, as every true one has. A relay now returns no other. The assertions are the same, and nobody else has checked this.
+
 Since [bug 1200](bug-1200-an-upgrade-kept-a-rollback-margin-of-0.md), real validators refuse more edits below protocol 3 than the simulator's do. Those keep the former check, `run_by_charter_alone`, so that
 runs still reach tight maps. No run has moved for it, and only a test of real processes covers the new rule.

@@ -354,6 +354,7 @@ fn a_request_is_answered_and_it_and_its_response_are_passed_on_for_one_hop() {
     for (from, passed_on) in [("d-1", 1), ("c-1", 0)] {
         let response = RecoveryResponse {
             requester: key("b-1"),
+            nonce,
             ..it.response("d-1", 0)
         };
         it.receive(from, response);
