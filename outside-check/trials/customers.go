@@ -96,7 +96,7 @@ func heldMoneyStaysPut(t *trial) {
 	g.reconciles()
 }
 
-// A gateway's receipt verifies offline, shows nothing of the other payments of its append, and if it is changed proves at most a part of the same.
+// A gateway's receipt verifies offline, shows nothing of the other payments of its append, and if it is changed fails or proves the same.
 func aReceiptProvesOnePayment(t *trial) {
 	a, b, _, _ := t.begin()
 	g := t.gateway(a, url(a), "")

@@ -88,7 +88,8 @@ export function checkSales({ sales, firms }, unexplained, require) {
   for (const order of ordersOf(sales)) {
     const [{ key, from: [sender], to: [receiver], paid, received, of, heard }, answer] = [order, answerOf(order)];
     require(EXCUSES[of ? "refund" : "sale"].includes(outcomeOf(order)), "refused wrongly, or not refused", `${key} ${outcomeOf(order)}`);
-    require(heard.filter(isFinal).every((other) => differsOnlyInDetails(other, answer)), "final answers differ", key);
+    const other = heard.filter(isFinal).find((it) => !differsOnlyInDetails(it, answer));
+    require(!other, "final answers differ", `${key} ${other && JSON.stringify([answer, other])}`);
     if (!isConfirmed(order)) continue;
     const through = paid[0] === received[0] ? account(receiver) : desk;
     const effect = effectOf([[account(sender), through, ...paid], [through, account(receiver), ...received]]);

@@ -3,6 +3,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { cpSync } from "node:fs";
 import { test } from "node:test";
 
 import { Firms, allNeed, eventually } from "./firms.js";
@@ -77,6 +78,7 @@ test("after a restart of the network that gave up ledgers", async (t) => {
   await it.ok(`wallet pay treasury ${underSecondSeed} 25 USD`);
   await it.ok(`wallet pay treasury ${underFirstSeed} 21 USD`);
   await it.stop("gateway");
+  cpSync(it.path("gw"), it.path("copy"), { recursive: true });
   const listed = await rebuild(it, "gw");
   it.start("gateway");
 
@@ -113,6 +115,15 @@ test("after a restart of the network that gave up ledgers", async (t) => {
     await eventually("the shop has its deposit", async () => (await balance("shop")) === "25.00");
     await gateway.addCustomer("gus");
     await eventually("gus has his", async () => (await balance("gus")) === "21.00");
+  });
+
+  await t.test("a later rebuild of another database undoes no limit and no number that was set since the restart", async () => {
+    await ask("PUT", "/v1/customers/eve/controls", { blocked: false, daily_limits: { USD: "2" } });
+    await ask("PUT", "/v1/customers/maria/controls", { blocked: false, daily_limits: { USD: "2" } });
+    await gateway.addCustomer("maria", { phone: "+12025550102" });
+    assert.ok((await rebuild(it, "copy")).some(({ customer }) => customer?.id === "eve"));
+    for (const id of ["eve", "maria"]) assert.deepEqual((await ask("GET", `/v1/customers/${id}/controls`)).daily_limits, { USD: "2" }, id);
+    assert.equal((await ask("GET", "/v1/customers/maria")).phone, "+12025550102");
   });
 
   await t.test("books that cannot be filled again stay as they are", async () => {

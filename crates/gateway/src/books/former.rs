@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use serde_json::{Value, json};
-use trellis_books::records::{Received, Review, Setting, TreasuryOrder};
+use trellis_books::records::{Received, Review, Reviewed, Setting, TreasuryOrder};
 use trellis_books::rows::{
     Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits, InForce,
     Intended, IntentState, Payout, PayoutPart, Refused, TokenSpending, Transfer,
@@ -11,7 +11,7 @@ use trellis_books::rows::{
 use trellis_books::{Table, Tables};
 
 use super::Books;
-use super::tables::{Stored, decode, on_each_table};
+use super::tables::{ROWS_IN_A_STATEMENT, Stored, decode, on_each_table};
 use crate::database::{Result, Session};
 
 /// A condition for the queries by which a gateway finds work of its own. Until a rebuild has ended, that may have been called off.
@@ -67,14 +67,14 @@ listed! {
     Address, Balance, BaseSeen, ChunkSeen, Claimed, Deposits, PayoutPart, Received, Refused, TokenSpending, Transfer = |_| None;
 }
 
-/// Copies every row, and each entry that no answer tells of.
-pub async fn keep(session: &mut Session) -> Result<()> {
+/// Copies every row, and each entry that no answer tells of. `fork` is the last ledger that the network has kept of these books.
+pub async fn keep(session: &mut Session, fork: u64) -> Result<()> {
     fn rows_of<R: Stored>(_: &Table<R>) -> String {
         format!("'{0}', id, body FROM {0} WHERE true", R::TABLE)
     }
     let object = session.either("json_build_object", "json_object");
     let mut sources = vec![
-        "'rebuilding', '', '' WHERE true".to_string(),
+        format!("'rebuilding', '', '{fork}' WHERE true"),
         format!(
             "'posted_entries', {ENTRY_ID}, CAST({object}({ENTRY_FIELDS}) AS TEXT) FROM posted_entries WHERE payment IS NULL"
         ),
@@ -92,6 +92,13 @@ impl Books {
         let mut session = self.database.even_if_behind().read().await?;
         let sql = format!("SELECT 1 WHERE {NOT_REBUILDING}");
         Ok(session.first::<()>(&sql, vec![]).await?.is_none())
+    }
+
+    /// The `fork` that was given to `keep`. Without one, no ledger counts as newer than the former rows.
+    pub(crate) async fn fork(&self) -> Result<u64> {
+        let sql = "SELECT body FROM former_rows WHERE source = 'rebuilding'";
+        let row: Option<(String,)> = self.database.read().await?.first(sql, vec![]).await?;
+        Ok(row.and_then(|(it,)| it.parse().ok()).unwrap_or(u64::MAX))
     }
 
     /// The last ledger that any gateway on this database has answered from.
@@ -141,6 +148,26 @@ impl Books {
             ))
         };
         rows.into_iter().map(read).collect()
+    }
+
+    /// See `ReviewIds`. It counts for the gateways that start afterward.
+    pub(crate) async fn note_lost_reviews(&self) -> Result<()> {
+        let mut lost = self.changed_rows::<Review>().await?;
+        lost.retain(|(former, present)| {
+            let Reviewed::Credit { ledger, .. } = former.of else {
+                return false;
+            };
+            former.id.as_str().starts_with(&format!("in_{ledger}-"))
+                && (present.as_ref()).is_none_or(|it| it.opened_ms != former.opened_ms)
+        });
+        let row = |(it, _): &(Review, _)| json!({ "source": "lost_reviews", "id": it.id, "body": it.opened_ms.to_string() });
+        let again = "ON CONFLICT (source, id) DO UPDATE SET body = excluded.body";
+        let mut session = self.database.transaction().await?.unhurried();
+        for part in lost.chunks(ROWS_IN_A_STATEMENT) {
+            let rows = Vec::from_iter(part.iter().map(row));
+            session.upsert("former_rows", &rows, again).await?;
+        }
+        session.commit().await
     }
 
     pub(crate) async fn end_rebuild(&self) -> Result<()> {

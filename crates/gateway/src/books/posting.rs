@@ -7,6 +7,7 @@ use trellis_books::Stop;
 use trellis_books::rows::Head;
 use trellis_ledger::Ledger;
 
+use super::unkept::Unkept;
 use super::{Books, Trust};
 use crate::database::Result;
 
@@ -16,6 +17,16 @@ const MOST_UNSAVED_ANSWERS: usize = 1 << 17;
 const MOST_UNSAVED_LEDGERS: u64 = 4_096;
 
 impl Books {
+    /// The database is asked again, since a rebuild may have run meanwhile.
+    async fn has_answered_from_other_than(&self, ledgers: &[Ledger]) -> Result<bool> {
+        let excludes_any = |it: Unkept| ledgers.iter().any(|ledger| it.excludes(&ledger.header));
+        if !self.unkept.is_some_and(excludes_any) {
+            return Ok(false);
+        }
+        let mut session = self.database.even_if_behind().read().await?;
+        Ok(Unkept::read(&mut session).await?.is_some_and(excludes_any))
+    }
+
     /// Posts those of the consecutive, proven `ledgers` that the books lack. Another gateway may have saved some, the database
     /// may have gone back, and posting may end early, so go on from the head that this returns. It needs a runtime with threads.
     pub async fn post(

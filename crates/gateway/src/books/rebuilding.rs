@@ -19,7 +19,7 @@ impl Books {
     }
 
     /// Forgets all that follows from ledgers. Personal details, the audit log and history from before the base stay.
-    pub(crate) async fn start_over(&self, opening: &Opening, has_forked: bool) -> Result<()> {
+    pub(crate) async fn start_over(&self, opening: &Opening, fork: Option<u64>) -> Result<()> {
         let mut session = self.database.transaction().await?.without_haste().await?;
         if self.database.is_salvage() {
             salvage(&self.database, &mut session).await?;
@@ -32,8 +32,8 @@ impl Books {
             trellis_books::rows::Stage::Live => head.carried_ms.map_or(0, |it| it / DAY_MS + 1),
             _ => i64::MAX.unsigned_abs(),
         };
-        if has_forked {
-            super::former::keep(&mut session).await?;
+        if let Some(fork) = fork {
+            super::former::keep(&mut session, fork).await?;
         }
         for sql in [
             format!(

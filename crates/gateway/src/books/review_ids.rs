@@ -6,12 +6,8 @@
 
 use std::collections::HashMap;
 
-use serde_json::json;
 use trellis_books::Text;
-use trellis_books::records::{Review, Reviewed};
 
-use super::Books;
-use super::tables::ROWS_IN_A_STATEMENT;
 use crate::database::{Result, Session};
 
 /// No name has it.
@@ -43,27 +39,5 @@ impl ReviewIds {
             .unwrap_or(id);
         let is_lost = self.0.contains_key(name) && self.id_of(name) != id;
         Text::new(name).ok().filter(|_| !is_lost)
-    }
-}
-
-impl Books {
-    /// It counts for the gateways that start afterward.
-    pub(crate) async fn note_lost_reviews(&self) -> Result<()> {
-        let mut lost = self.changed_rows::<Review>().await?;
-        lost.retain(|(former, present)| {
-            let Reviewed::Credit { ledger, .. } = former.of else {
-                return false;
-            };
-            former.id.as_str().starts_with(&format!("in_{ledger}-"))
-                && (present.as_ref()).is_none_or(|it| it.opened_ms != former.opened_ms)
-        });
-        let row = |(it, _): &(Review, _)| json!({ "source": "lost_reviews", "id": it.id, "body": it.opened_ms.to_string() });
-        let again = "ON CONFLICT (source, id) DO UPDATE SET body = excluded.body";
-        let mut session = self.database.transaction().await?.unhurried();
-        for part in lost.chunks(ROWS_IN_A_STATEMENT) {
-            let rows = Vec::from_iter(part.iter().map(row));
-            session.upsert("former_rows", &rows, again).await?;
-        }
-        session.commit().await
     }
 }

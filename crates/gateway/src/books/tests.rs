@@ -482,7 +482,7 @@ async fn books_on_a_chain_that_was_given_up_stop_and_list_what_is_lost_once_rebu
 
 async fn start_over(books: &Books) {
     let opening = books.opening_of(&books.head().await.unwrap());
-    books.start_over(&opening, true).await.unwrap();
+    books.start_over(&opening, Some(0)).await.unwrap();
 }
 
 /// In tests the working set evicts rows whenever it may.

@@ -4,9 +4,8 @@
 //! answers were lost, and the firm must be told of that as of any others.
 
 use trellis_books::rows::Stage;
-use trellis_ledger::{Header, Ledger};
+use trellis_ledger::Header;
 
-use super::Books;
 use super::loading::read_head;
 use crate::database::{Result, Session};
 
@@ -31,19 +30,7 @@ impl Unkept {
     }
 
     /// Whether no chain can have both this and the ledger with that `header`.
-    fn excludes(self, header: &Header) -> bool {
+    pub fn excludes(self, header: &Header) -> bool {
         header.sequence <= self.ledger && header.close_time_ms > self.close_time_ms
-    }
-}
-
-impl Books {
-    /// The database is asked again, since a rebuild may have run meanwhile.
-    pub(super) async fn has_answered_from_other_than(&self, ledgers: &[Ledger]) -> Result<bool> {
-        let excludes_any = |it: Unkept| ledgers.iter().any(|ledger| it.excludes(&ledger.header));
-        if !self.unkept.is_some_and(excludes_any) {
-            return Ok(false);
-        }
-        let mut session = self.database.even_if_behind().read().await?;
-        Ok(Unkept::read(&mut session).await?.is_some_and(excludes_any))
     }
 }

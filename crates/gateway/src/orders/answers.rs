@@ -33,7 +33,8 @@ impl Orders {
             ..Particulars::default()
         });
         let mut payment = self.show(&answered, told).await?;
-        if payment.details_lost {
+        // A refund's request names no payee. Its `to` only serves the request's hash, and is not what the first answer showed.
+        if payment.details_lost && it.asked.kind != PaymentKind::Refund {
             payment.to = to.unwrap_or_default();
         }
         Ok(payment)

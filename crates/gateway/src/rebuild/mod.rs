@@ -19,7 +19,7 @@ pub async fn rebuild(config: &Config, tell: impl FnOnce(&Lost)) -> Result<Operat
         opened => opened?,
     };
     let plan = Plan::check(config, &books, &nodes).await?;
-    books.start_over(&plan.opening, plan.has_forked).await?;
+    books.start_over(&plan.opening, plan.fork).await?;
     let operator = Operator::start(config).await?;
     let books = &operator.engine.books;
     tell(&Lost {

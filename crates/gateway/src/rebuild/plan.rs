@@ -16,8 +16,8 @@ use crate::giving_up::{PATIENCE, persist};
 
 pub struct Plan {
     pub opening: Opening,
-    /// Whether the books have posted a ledger that the network has given up.
-    pub has_forked: bool,
+    /// If the books have posted ledgers that the network has given up: the last one before those.
+    pub fork: Option<u64>,
     /// Ledgers that a gateway has answered from and not saved.
     pub unsaved: Option<RangeInclusive<u64>>,
 }
@@ -41,13 +41,13 @@ impl Plan {
         let (head, seeds) = (books.head().await?, books.seeds());
         let unsaved = head.last.sequence + 1..=books.last_promised().await?;
         let network = Network::reach(config, nodes).await?;
-        let (survey, mut has_forked) = (network.survey().await?, true);
+        let (survey, mut fork) = (network.survey().await?, Some(0));
         if let Some(found) = survey.account(config.sponsor(), seeds.first().account_tag()) {
             seeds
                 .number_of(&found.profile.key)
                 .ok_or_else(|| seeds.missing())?;
             let opening = account::opening_of(&network, found).await?;
-            has_forked = !passes_through(&head, &network, &opening, &survey).await?;
+            fork = find_fork(&head, &network, &opening, &survey).await?;
             if account::beginning_of(found) == Beginning::Upgraded {
                 let mut bases = BaseWriter::new(&network, seeds, &opening);
                 let base = bases.read_up_to(survey.header.sequence).await?;
@@ -57,19 +57,20 @@ impl Plan {
         let opening = account::begin(config, seeds, nodes).await?;
         Ok(Plan {
             opening,
-            has_forked,
+            fork,
             unsaved: Some(unsaved).filter(|it| !it.is_empty()),
         })
     }
 }
 
-/// Reads the ledgers from the `opening` to the `survey`, and says whether the last of the books with that `head` is among them.
-async fn passes_through(
+/// Reads the ledgers from the `opening` to the `survey`. If the last of the books with that `head` is not among them, it returns the
+/// last that closed no later than that one. All that follow it have closed since the restart.
+async fn find_fork(
     head: &Head,
     network: &Network<'_>,
     opening: &Opening,
     survey: &Survey,
-) -> Result<bool, SetupError> {
+) -> Result<Option<u64>, SetupError> {
     let (mut last, mut close_time_ms) = (opening.head.last, 0);
     let mut ledgers = Ledgers::after(
         network.config,
@@ -78,7 +79,7 @@ async fn passes_through(
         opening.trust.clone(),
     );
     let patience = PATIENCE + Duration::from_millis(survey.rulebook.charter.ledger_ms);
-    let mut is_found = last == head.last;
+    let (mut is_found, mut fork) = (last == head.last, last.sequence);
     while last.sequence < survey.header.sequence
         || (last.sequence < head.last.sequence && close_time_ms <= head.close_time_ms)
     {
@@ -90,6 +91,9 @@ async fn passes_through(
             .header;
         (last, close_time_ms) = (Link::of(&header), header.close_time_ms);
         is_found |= last == head.last;
+        if close_time_ms <= head.close_time_ms {
+            fork = last.sequence;
+        }
     }
-    Ok(is_found)
+    Ok((!is_found).then_some(fork))
 }

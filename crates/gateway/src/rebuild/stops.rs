@@ -19,8 +19,9 @@ use crate::service::Engine;
 const ASKED_AT_ONCE: usize = 1_000;
 
 pub async fn decide_again(engine: &Engine) -> Result<(), SetupError> {
-    ask_for_each(engine, describe).await?;
-    ask_for_each(engine, restrict).await?;
+    let fork = engine.books.fork().await?;
+    ask_for_each(engine, |rows| describe(rows, fork)).await?;
+    ask_for_each(engine, |rows| restrict(rows, fork)).await?;
     ask_for_each(engine, stop_payout).await?;
     ask_for_each(engine, hold_back).await?;
     ask_for_each(engine, end_order).await
@@ -29,7 +30,7 @@ pub async fn decide_again(engine: &Engine) -> Result<(), SetupError> {
 /// `decide` gets each row that has changed, as it was and as it is. A request that is overtaken has been decided anew meanwhile.
 async fn ask_for_each<R: Stored>(
     Engine { books, intake, .. }: &Engine,
-    decide: fn((R, Option<R>)) -> Option<Request>,
+    decide: impl Fn((R, Option<R>)) -> Option<Request>,
 ) -> Result<(), SetupError> {
     let stops = books.changed_rows().await?.into_iter().filter_map(decide);
     let own = grounds(Authority::Gateway);
@@ -41,8 +42,9 @@ async fn ask_for_each<R: Stored>(
 }
 
 /// The database has only a customer's last name and phone number, so its profile must name those. A customer whose creation was
-/// lost is created again if the firm had restricted it, or it would come back free.
-fn describe((former, present): (Customer, Option<Customer>)) -> Option<Request> {
+/// lost is created again if the firm had restricted it, or it would come back free. A profile from after the `fork` is newer than
+/// the lost one, so it keeps its name and number.
+fn describe((former, present): (Customer, Option<Customer>), fork: u64) -> Option<Request> {
     let Customer {
         profile, controls, ..
     } = former;
@@ -52,8 +54,17 @@ fn describe((former, present): (Customer, Option<Customer>)) -> Option<Request> 
         let (change, since) = (profile.into(), 0);
         return is_restricted.then_some(Request::Change { change, since });
     };
+    let is_superseded = present.changed > fork;
+    if is_superseded && former.changed <= fork {
+        return None;
+    }
+    let newest = if is_superseded {
+        &present.profile
+    } else {
+        &profile
+    };
     let profile = Profile {
-        details: profile.details,
+        details: newest.details,
         accepts_remittances: profile.accepts_remittances && present.profile.accepts_remittances,
         ..present.profile.clone()
     };
@@ -64,11 +75,17 @@ fn describe((former, present): (Customer, Option<Customer>)) -> Option<Request> 
 }
 
 /// A block that was lifted in the lost ledgers stays, since its end would let payments go that nobody has looked at again.
-fn restrict((former, present): (Customer, Option<Customer>)) -> Option<Request> {
+/// Controls from after the `fork` keep their limits. A lost block is added even to those, since their author may not have known of it.
+fn restrict((former, present): (Customer, Option<Customer>), fork: u64) -> Option<Request> {
     let present = present?;
+    let is_superseded = present.controls_changed > fork;
+    if is_superseded && former.controls_changed <= fork {
+        return None;
+    }
+    let newest = if is_superseded { &present } else { &former };
     let controls = Controls {
         blocked: former.controls.blocked || present.controls.blocked,
-        ..former.controls
+        ..newest.controls.clone()
     };
     (controls != present.controls).then_some(Request::Change {
         since: present.controls_changed,
