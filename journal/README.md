@@ -729,3 +729,5 @@ Some other entries are superseded in part. The pace, timeouts and choice of lead
 | [1208](bug-1208-a-flood-of-handshakes.md) | One address could keep the API's thread busy with handshakes |
 | [1209](bug-1209-retired-keys-fool-a-new-reader.md) | Retired keys fool a reader that has only the genesis |
 | [1230](bug-1230-full-machines-had-no-slack.md) | A large network on full machines had no slack for liars |
+| [1060](bug-1060-a-rebuild-undid-newer-limits.md) | A rebuild undid limits that were set after the restart |
+| [1152](bug-1152-a-restore-changed-a-refunds-payee.md) | A restore changed the payee that a refund's answer showed |

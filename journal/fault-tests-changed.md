@@ -557,3 +557,10 @@ After that reading, the response in `a_request_is_answered_and_it_and_its_respon
 
 Since [bug 1200](bug-1200-an-upgrade-kept-a-rollback-margin-of-0.md), real validators refuse more edits below protocol 3 than the simulator's do. Those keep the former check, `run_by_charter_alone`, so that
 runs still reach tight maps. No run has moved for it, and only a test of real processes covers the new rule.
+
+## Reads that a node confirms
+
+A read now needs a node's word that the books are not behind (bug 537), which changed two more tests. **Nobody else has checked these.**
+
+- The twin in `new_assets.test.js` had no node. It now has one that names its last ledger, and answers nothing else. The assertions are the same.
+- Under its third lie, the trial `gateway-liar` wanted the balances from before a confirmed deposit. It now wants `try_later`, as `seals.test.js` does. Books that had believed the lie would answer.

@@ -62,6 +62,11 @@ func aGatewayBelievesOnlySeals(t *trial) {
 		t.advance(b, 3)
 		staged(within(patience, func() bool { return f.told.Load() > 0 }), "the node had no chance to lie")
 		within(2*time.Second, func() bool {
+			if i == 2 { // The true seals show the gateway that its books are behind, so it may give no balance at all.
+				r := g.call("GET /v1/customers/maria/balances", nil)
+				require(r.Code == "try_later", "with other contents under true seals, the books give maria %v", r)
+				return false
+			}
 			hers, his := g.balance("maria", "USD").Amount, g.balance("juan", "USD").Amount
 			require(hers == fmt.Sprint(100+i, ".00") && his == "0.00", "under lie %d the books give maria %s and juan %s", i, hers, his)
 			return false

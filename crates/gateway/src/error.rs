@@ -299,6 +299,7 @@ impl SetupError {
             SetupError::Seed(error) => error.may_pass(),
             SetupError::Listen(error) => error.may_pass(),
             SetupError::NotCaughtUp => true,
+            SetupError::Database(error) if error.is_refused_certificate() => false,
             _ => self.may_retry(),
         }
     }

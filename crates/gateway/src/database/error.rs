@@ -48,14 +48,17 @@ pub enum DatabaseError {
     Spare(String),
 }
 
+fn refuses_a_certificate(error: &sqlx::Error) -> bool {
+    matches!(error, sqlx::Error::Io(error) if error.kind() == std::io::ErrorKind::InvalidData)
+}
+
 fn hint(error: &sqlx::Error) -> &'static str {
     match error {
         sqlx::Error::Tls(_) => TLS_HINT,
         sqlx::Error::Io(error) if error.to_string().contains("CaUsedAsEndEntity") => {
             SELF_SIGNED_HINT
         }
-        // That is how a certificate is refused.
-        sqlx::Error::Io(error) if error.kind() == std::io::ErrorKind::InvalidData => TLS_HINT,
+        error if refuses_a_certificate(error) => TLS_HINT,
         sqlx::Error::Database(error) if error.code().as_deref() == Some(SQLITE_CORRUPT) => {
             FILE_HINT
         }
@@ -99,6 +102,10 @@ impl DatabaseError {
             Self::Driver(error) => error.to_string(),
             other => other.to_string(),
         }
+    }
+
+    pub(crate) fn is_refused_certificate(&self) -> bool {
+        matches!(self, Self::Driver(error) if refuses_a_certificate(error))
     }
 
     pub(super) fn is_too_many_connections(&self) -> bool {
