@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
-import { createServer } from "node:http";
+import { createServer } from "node:http2";
 import { test } from "node:test";
 
 import { Firm } from "./firms.js";
@@ -42,14 +42,13 @@ test("a twin that has not seen an asset added gives the same answers as the gate
   await firm.addCustomer("bea");
   await twin.kill();
   // A read needs a node that names its last ledger. This one tells nothing else, so no asset.
-  const [port, tellsLittle] = [site.ports(1), createServer(async ({ url, socket }, reply) => {
+  const [port, tellsLittle] = [site.ports(1), createServer(async ({ url }, reply) => {
     const isLatest = url.split("?")[0] === "/v1/ledgers/latest";
     const body = isLatest && (await fetch(network.nodes[0].api + url).then((it) => it.text()).catch(() => ""));
-    if (body) reply.setHeader("content-type", "application/json").end(body);
-    else socket.destroy();
+    if (body && !reply.stream.destroyed) reply.writeHead(200, { "content-type": "application/json" }).end(body);
+    else reply.destroy();
   })];
-  await once(tellsLittle.listen(port, "127.0.0.1"), "listening");
-  site.onClose(() => tellsLittle.close().closeAllConnections());
+  await once(tellsLittle.listen(port, "127.0.0.1").unref(), "listening");
   await writeFile(twin.config, (await readFile(twin.config, "utf8")).replace(/^nodes = .*/m, `nodes = ["http://127.0.0.1:${port}"]`));
   twin.start();
   await firm.ready();
