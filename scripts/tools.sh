@@ -87,6 +87,12 @@ need_go() {
 # node_modules FOLDER: installs the packages of that folder's lock file.
 node_modules() { once "modules-$1" npm ci --ignore-scripts --prefix "$1"; }
 
+# Builds sdk/dist. A second build would rewrite its files under the tests of other lanes.
+sdk_build() {
+  node_modules sdk
+  once sdk npm run --silent --prefix sdk build
+}
+
 # Builds trellis and trellis-lab into $TRELLIS_BIN.
 build() {
   need cc build-essential

@@ -1,7 +1,7 @@
 need_node
 need "${CHROMIUM:-chromium}" chromium
-node_modules sdk
+sdk_build
 lane devnet
 build
 cd sdk
-npm test
+npm run test:built

@@ -1,8 +1,7 @@
 need_node
 node_modules tests
-node_modules sdk
+sdk_build
 lane devnet
 build
-npm run --prefix sdk build
 cd tests
 node_test --test-concurrency=$(($(nproc) > 4 ? 4 : 1)) wallets/*.test.js

@@ -4,8 +4,7 @@ need cc build-essential
 need openssl openssl
 need pg_ctlcluster postgresql
 need python3 python3
-node_modules sdk
-npm run --prefix sdk build
+sdk_build
 lane open-bugs
 build
 node_test tests/open-bugs/open_bugs.test.js
