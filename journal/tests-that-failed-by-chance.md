@@ -89,3 +89,28 @@ The JavaScript tests ran in loops on six busy cores. In half of the loops, each 
 | --- | --- | --- | --- |
 | The SDK's `a sender that dies holds up a desk's only output briefly…` | 1 of 12 | One node confirmed a payment, and the balance was read at once from another, which was a ledger behind. The API allows that. The SDK turns to a second node after as little as 100 ms, so many of its tests and of the wallets' could fail so. | They wait until the nodes have the newest ledger of any, and then read the balance once. |
 | `on a phone, staff find a payment…` | 1 of 4, and in the one run with a late stylesheet | It measured a page whose stylesheet had not arrived, and so found that it scrolls sideways. | A page is measured and read once it has loaded. It passes with a stylesheet that is 700 ms late. |
+
+## The gateway's tests on a slow disk
+
+CI failed `a quote that cannot be used does not win`: the dearer honest desk had won. We ran the gateway's tests with a library that delays each sync by 60 to 170 ms.
+A desk whose last ledger is over a second old waits for a new one before it quotes (bug 312). Asked by name after a second of rest, it took 56 to 87 ms, and 1.7 to 2.8 s with slow syncs.
+A comparison gives desks 1 s and then takes the first answer, so the dearer desk won 4 of 8. The case that failed in CI comes right after a test that lets the network rest for just that second.
+
+The gateway did what its guide says, and the guide now names this consequence. A longer wait would only move the limit, and would let a silent desk hold up every quote for that long.
+
+| Test | Shown by | Cause | Now |
+| --- | --- | --- | --- |
+| Three of `best_quote` | Syncs of 60 to 170 ms | As above | Each honest desk is first asked by name, and a front hands that very quote in to the comparison at once. No ledger or sync of a desk's is left within the second |
+| `a quote holds when the rate moves…` | The same, on both databases | Its quotes lasted 12 s, and had to outlast a change of rate and a remittance | They last 60 s, the most that a desk gives. It costs the file 96 s of waiting |
+| `nor does a link that hangs spend a key…` | Syncs of 150 to 300 ms | Its transfer lasts 8 s, and is cancelled when half of what is left has gone. If the initiation and the cancellation each take 2.7 s, it lapses first, and `expired` is the right answer. With a lifetime above the 10 s of silence, the test would no longer reach that rule | `skipSyncs` |
+| `it pays within 5 s of a promotion…`, `twins pay through PgBouncer…` | Syncs of 60 to 170 ms, on a busy machine | Ledgers took longer than their limits | `skipSyncs` |
+| `a copy that has waited out another's transfer…` | The same | It got `try_later`, which is what a gateway says once 3 s without a ledger look like a stall | `skipSyncs` |
+| Webhooks `that a back end takes slowly each come once…` | The same | 64 of 301 came twice, as they may if a lease of 2.5 s is not renewed in time. That cause is inferred | `skipSyncs` |
+| The tutorial | The same | It has 120 s in all | `skipSyncs` |
+| `lies_cost_little`, `decisions`, `directory`, `the_right_payee`, `partners_in_the_present` | Reading | Each needs ledgers or commits within a limit of 1 to 10 s, which its first lines name | `skipSyncs` |
+| All of `lost_and_replaced_keys` | A fresh checkout | It imported a helper of the wallets' tests, and with it `sdk/dist`, which only other lanes build. Three steps also rebuilt that folder while others read it | The helper has a file of its own, and the SDK is built once |
+| Any, with "the devnet ended before it had started" | Dozens of files at once | A block of ports counted as free if its first port was, so every later file chose the same spoilt block | A block in which anything listens is passed over |
+| Four that count a partner's allowance | Reading | The count begins anew at midnight | They wait for the next day if this one is nearly over |
+
+`skipSyncs` runs a file's programs under `eatmydata`. A killed process loses nothing that it has written, synced or not, and none of these tests cuts the power, so no assertion or limit changed.
+It takes the disk out of their timing, but not the processor: they can still fail on a machine that gives a process no time for seconds. The campaigns of faults keep their syncs.

@@ -5,6 +5,7 @@ need curl curl
 need jq jq
 need openssl openssl
 need faketime faketime
+need eatmydata eatmydata
 need /usr/sbin/pgbouncer pgbouncer
 # The tests start servers of their own, from $POSTGRES_BIN or else from where Debian keeps the programs.
 [[ -n ${POSTGRES_BIN:-} ]] || need pg_ctlcluster postgresql

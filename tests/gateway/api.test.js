@@ -19,7 +19,8 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
     // North sends, east receives, and south is the desk. West's certificate is signed by another firm's admin key.
     before(async () => {
       site = await Site.open();
-      network = await startNetwork(site, { charter: { max_lifetime_ms: 24_000 } });
+      // Quotes then last their full minute. One must outlast several ledgers, however slow those are.
+      network = await startNetwork(site, { charter: { max_lifetime_ms: 120_000 } });
       const open = (name) => (kind === "SQLite" ? sqliteFile(site, name) : startPostgres(site, `${name}-postgres`));
       const firm = async (name, options) => new Firm(site, network, name, await open(name), options);
       const firms = await Promise.all([
@@ -171,7 +172,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
       await south.addCustomer("desk", {}, { USD: "1000" });
       await south.call("PUT", "/v1/rates/KES/USD", { rate: "0.01" });
       const trade = { amount: "100", asset: "KES", payee_asset: "USD" };
-      const [first, second] = [await north.call("POST", "/v1/quotes", trade), await north.call("POST", "/v1/quotes", trade)];
+      const [first, second] = await Promise.all([1, 2].map(() => north.call("POST", "/v1/quotes", trade)));
       await south.call("PUT", "/v1/rates/KES/USD", { rate: "0" });
       const remit = (quote) => north.settle("/v1/remittances", { from: "joy", firm: "east", to: "kim", ...trade, quote });
       assert.equal((await remit(first.quote)).received_amount, "1.00");

@@ -9,6 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
+import { frontOf, signerFor } from "./partner_firms.js";
 import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
 import { KES, Rival, USD, bytes, hex, randomHex } from "./rival.js";
 
@@ -16,14 +17,35 @@ const TRADE = { amount: "10", asset: "USD", payee_asset: "KES" };
 const NO = { Err: { code: "no_quote", retry: false, unpaid: false, message: "no" } };
 
 let site, north, east, west;
+/** The quotes that the honest desks have given for the comparison that is under way, by desk. */
+const prepared = new Map();
 
 /** A far better price than any other desk's. */
 const bait = ({ price }, more) => ({ Ok: { nonce: randomHex(32), desk: "west", firm: "north", price, received: { asset: KES, units: 999_900 }, expires_ms: Date.now() + 60_000, tag: randomHex(32), ...more } });
-const quote = async (trade = TRADE) => (await north.send("POST", "/v1/quotes", trade)).body;
+const ask = async (trade) => (await north.send("POST", "/v1/quotes", trade)).body;
 const remit = async ({ quote }, to = "bob") => (await north.send("POST", "/v1/remittances", { from: "ann", firm: "east", to, ...TRADE, quote }, { key: randomHex(8) })).body;
 const desks = async () => (await north.call("GET", "/v1/desks")).desks;
 const passedOver = async () => (await desks()).filter((it) => it.passed_over_until_ms).map((it) => it.firm);
 const untilAllAreKnown = () => eventually("north has all prices", async () => (await desks()).filter(({ rates }) => rates.length).length === 3);
+
+/** A desk may need a ledger before it quotes, and a slow disk stretches that beyond the second that a comparison gives it. So each
+ * honest desk is first asked by name, which has no such limit, and its front hands that very quote in to the comparison. */
+async function quote(trade = TRADE) {
+  for (const desk of ["east", "south"]) {
+    const given = await ask({ ...trade, desk });
+    if (given.quote) prepared.set(desk, JSON.parse(Buffer.from(given.quote, "base64url")));
+  }
+  return ask(trade).finally(() => prepared.clear());
+}
+
+async function promptFrontOf(desk) {
+  const [front, signer] = [await frontOf(site, desk), await signerFor(desk.name, desk)];
+  front.handle = ({ message, signature }, passOn) => {
+    const ready = JSON.parse(message).ask?.[0].quote && prepared.get(desk.name);
+    return ready ? { status: 200, body: signer.seal(bytes([1], hex(signature)), { Ok: [{ Ok: ready }] }) } : passOn();
+  };
+  return front;
+}
 
 async function serveWest(network) {
   const [rival, port] = [await Rival.join(site, network, "0.01"), site.ports(1)];
@@ -45,7 +67,8 @@ before(async () => {
   const create = (name, remittances) => new Firm(site, network, name, sqliteFile(site, name), { remittances });
   const firms = [create("north", 'default_desk = "east"'), create("east", 'desk_customer = "desk"'), create("south", 'desk_customer = "desk"')];
   [[north, east], west] = [firms, await serveWest(network)];
-  await Promise.all(firms.map((firm) => firm.setUp([...firms, west])));
+  const fronts = await Promise.all(firms.slice(1).map(promptFrontOf));
+  await Promise.all(firms.map((firm) => firm.setUp([north, ...fronts, west])));
   await Promise.all([north.addCustomer("ann", {}, { USD: "1000" }), east.addCustomer("bob")]);
   for (const [firm, price] of [[east, { rate: "100" }], [firms[2], { rate: "120", fee: "1" }]]) {
     await firm.addCustomer("desk", {}, { KES: "1000000" });
@@ -57,7 +80,8 @@ after(() => site?.close());
 
 test("the best quote counts the fee, whichever side is fixed, and a tie goes to the default desk", async () => {
   const sides = [{ amount: "10" }, { amount: "2" }, { amount: "6" }, { received_amount: "1200" }, { received_amount: "120" }, { amount: "10", desk: "east" }];
-  const quotes = await Promise.all(sides.map((side) => quote({ asset: "USD", payee_asset: "KES", ...side })));
+  const quotes = [];
+  for (const side of sides) quotes.push(await quote({ asset: "USD", payee_asset: "KES", ...side }));
   const expected = ["south 10.00 1080.00", "east 2.00 200.00", "east 6.00 600.00", "south 11.00 1200.00", "east 1.20 120.00", "east 10.00 1000.00"];
   assert.deepEqual(quotes.map((it) => `${it.desk} ${it.amount} ${it.received_amount}`), expected);
   assert.equal((await remit(quotes[0])).received_amount, "1080.00");

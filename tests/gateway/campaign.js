@@ -261,7 +261,7 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
   const header = await eventually("the first node is in sync", latest);
   for (const firm of world.firms) {
     const isIdle = ({ pending_payments, pending_webhooks }) => pending_payments + pending_webhooks === 0;
-    const isDone = (status) => isIdle(status) && status.ledger >= header.sequence;
+    const isDone = (status) => (isIdle(status) && status.ledger >= header.sequence) || assert.fail(JSON.stringify({ ...status, refused: [...new Set(firm.receiver.faults)] }));
     await eventually(`${firm.name} has nothing pending`, async () => isDone(await firm.call("GET", "/v1/status")), 300_000);
   }
   for (const { kind } of world.partner.thefts) lies[`partner: ${kind}`] = (lies[`partner: ${kind}`] ?? 0) + 1;

@@ -5,8 +5,11 @@ import { after, before, test } from "node:test";
 
 import { SCREENS, isFitForAll, launchBrowser, openOffice, rows } from "./browser.js";
 import { Firm } from "./firms.js";
-import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { Site, clearOfMidnight, eventually, skipSyncs, sqliteFile, startNetwork, startPostgres } from "./processes.js";
 import { SETBACKS } from "./setbacks.js";
+
+// A look-up gives each firm 2 s, in which that firm must commit a note of it.
+skipSyncs();
 
 const WORLD = ["+1", "+254", "+255", "+44"];
 const [LOOK_UPS, NAMES] = [8, 3];
@@ -133,6 +136,7 @@ test("a token outlasts a twin, a new seed and an empty database, and an old back
 
 for (const [kind, open] of Object.entries({ SQLite: sqliteFile, PostgreSQL: startPostgres })) {
   test(`limits on ${kind}`, async (t) => {
+    await clearOfMidnight();
     const remittances = `phone_prefixes = ["+254"]\nlimits = { look_ups_per_day = ${LOOK_UPS}, names_per_day = ${NAMES}, unpaid_payees_per_day = 4 }`;
     const [sender, payee] = await introduce([
       new Firm(site, network, "north", sqliteFile(site, `${kind}-north`), { folder: `${kind}-north` }),

@@ -62,7 +62,7 @@ export class Receiver {
         if (event.type === "batch") this.batches.push(told.map(([id]) => id));
         for (const [id, event] of told) {
           const first = this.events.get(id) ?? event;
-          if (JSON.stringify(first) !== JSON.stringify(event) && !this.mayDiffer(first, event)) throw new Error(`${id} has changed`);
+          if (JSON.stringify(first) !== JSON.stringify(event) && !this.mayDiffer(first, event)) throw new Error(`${id} has changed from ${JSON.stringify(first)} to ${JSON.stringify(event)}`);
         }
         reply.statusCode = Math.max(...told.map(([, event]) => this.answer(event)));
         if (reply.statusCode < 300 && call.url === "/events") for (const [id, event] of told) this.events.set(id, this.events.get(id) ?? event);

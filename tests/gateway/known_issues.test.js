@@ -7,7 +7,7 @@ import { createServer, request } from "node:http";
 import { after, before, describe, test } from "node:test";
 
 import { Firm, http } from "./firms.js";
-import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
+import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 
 describe("a gateway in production", { concurrency: true }, () => {
   let site, network;
@@ -46,6 +46,7 @@ describe("a gateway in production", { concurrency: true }, () => {
   });
 
   test("one customer's stale numbers do not stop another's remittance", async () => {
+    await clearOfMidnight();
     const [north] = await partners("payroll", { remittances: "limits = { unpaid_payees_per_day = 3 }" });
     await north.addCustomer("employer", {}, { USD: "10" });
     const send = (from, to) => north.send("POST", "/v1/remittances", { from, firm: "east", to, amount: "1", asset: "USD", payee_asset: "USD" }, { key: `${from}${to}` });

@@ -5,7 +5,7 @@ import { readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { slowClock } from "../wallets/users.js";
+import { slowClock } from "../slow_clock.js";
 import { Firm, http } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork, trellis } from "./processes.js";
 import { accountSecret } from "./seeds.js";

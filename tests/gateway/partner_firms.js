@@ -62,11 +62,13 @@ export async function frontOf(site, { name, gateways: [{ partnerUrl }] }) {
   return front;
 }
 
-/** A link to `firm` under a new certificate for `name`, such as that firm's admin or its sponsor's can make. */
-export async function speakAs(name, firm) {
-  const { site, network } = firm;
+/** A signer with a new certificate for `name`, such as that firm's admin or its sponsor's can make. */
+export async function signerFor(name, { site, network }) {
   const [setting, file] = [{ name, seed: randomHex(32), network: network.hash }, join(site.folder, `${randomHex(8)}.json`)];
   const [key, admin] = [new Rival(setting).key.toString("hex"), join(network.dir, `admin/${name.split(".").at(-1)}.key`)];
   await trellis("gateway", "certify", "--network", network.hash, "--firm", name, "--gateway-key", key, "--key", admin, "--out", file);
-  return new Rival({ ...setting, certificate: JSON.parse(await readFile(file)) }).linkTo(firm.name, firm.gateways[0].partnerUrl);
+  return new Rival({ ...setting, certificate: JSON.parse(await readFile(file)) });
 }
+
+/** A link to `firm` under a new certificate for `name`. */
+export const speakAs = async (name, firm) => (await signerFor(name, firm)).linkTo(firm.name, firm.gateways[0].partnerUrl);

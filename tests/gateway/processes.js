@@ -39,6 +39,24 @@ export async function clearOfMidnight(neededMs = PATIENCE_MS) {
   if (leftMs < neededMs) await sleep(leftMs);
 }
 
+/**
+ * For a file whose tests need ledgers or commits to fit into one of the gateway's own time limits. A ledger takes about a dozen syncs in a row, so a
+ * disk that others keep busy stretches it from 50 ms to seconds. The programs that start after this call skip their syncs, which only a loss of
+ * power could show.
+ */
+export function skipSyncs() {
+  process.env.LD_PRELOAD = `libeatmydata.so ${process.env.LD_PRELOAD ?? ""}`;
+  if (!execFileSync("cat", ["/proc/self/maps"]).includes("libeatmydata")) throw new Error("this test needs eatmydata");
+}
+
+/** Holding the first port of a block claims it. A test that crashed has lost its claim, but may have left a server at another port of the block. */
+async function claimBlock(first) {
+  const claim = createServer().listen(first, "127.0.0.1").unref();
+  if (!(await once(claim, "listening").then(() => true, () => false))) return false;
+  const listening = [...(await readFile("/proc/net/tcp", "utf8")).matchAll(/:(\w{4}) 0{8}:0000 0A /g)].map(([, port]) => parseInt(port, 16));
+  return !listening.some((port) => port > first && port < first + PORTS_IN_A_BLOCK);
+}
+
 /** A folder and a block of ports, and whatever has been started in them. */
 export class Site {
   #cleanups = [];
@@ -50,10 +68,9 @@ export class Site {
     site.folder = await mkdtemp(join(tmpdir(), "trellis-gateway-"));
     // PostgreSQL will not run as root, so another user has to get through.
     await chmod(site.folder, 0o755);
-    // Holding the first port of a block claims it. All are below those that the system hands out. FIRST_PORT moves them.
+    // All ports are below those that the system hands out. FIRST_PORT moves them.
     for (let first = Number(process.env.FIRST_PORT ?? 19_000); !site.#nextPort; first += PORTS_IN_A_BLOCK) {
-      const claim = createServer().listen(first, "127.0.0.1").unref();
-      if (await once(claim, "listening").then(() => true, () => false)) [site.#nextPort, site.#endOfPorts] = [first + 1, first + PORTS_IN_A_BLOCK];
+      if (await claimBlock(first)) [site.#nextPort, site.#endOfPorts] = [first + 1, first + PORTS_IN_A_BLOCK];
     }
     return site;
   }

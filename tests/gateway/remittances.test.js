@@ -9,7 +9,7 @@ import { after, before, test } from "node:test";
 import { knownBug } from "../known_bugs.js";
 import { Firm, http } from "./firms.js";
 import { CHEATS, LyingPartner } from "./lying_partner.js";
-import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
 import { CENT, KES, USD, movesOf, randomHex } from "./rival.js";
 import { SETBACKS, whileStopped } from "./setbacks.js";
 
@@ -110,6 +110,7 @@ test("a transfer that a killed gateway left open is cancelled by the next copy o
 });
 
 test("a payroll can have more new payees in flight than may stay unpaid, and each is described", async () => {
+  await clearOfMidnight();
   const ids = Array.from({ length: 10 * ALLOWANCE }, (_, place) => `worker${place}`);
   await Promise.all(ids.map((id) => east.addCustomer(id, { name: "Dora" })));
   const paid = await Promise.all(ids.map((to) => north.call("POST", "/v1/remittances", order(east, { to }), { key: to })));

@@ -6,7 +6,7 @@ import { after, before, describe, test } from "node:test";
 import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { read, steer, until, untilItIs } from "./payouts.js";
-import { Site, eventually, sqliteFile, startNetwork, trellis } from "./processes.js";
+import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork, trellis } from "./processes.js";
 import { loseSpare, whileStopped } from "./setbacks.js";
 
 let sites = [], network, firms = 0;
@@ -111,6 +111,7 @@ describe("a payout", { concurrency: true }, () => {
   });
 
   test("pays a known payee behind rows that have used up its look-ups (bug 1053)", async () => {
+    await clearOfMidnight();
     const east = firmOf("east", "rationing", { remittances: "limits = { unpaid_payout_payees_per_day = 10 }" });
     const firm = await payer("rationed", {}, [east]);
     await east.setUp([firm]);

@@ -7,8 +7,11 @@ import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { beneficiaryOf, frontOf, gate, outcome, person, speakAs, stallScreening } from "./partner_firms.js";
 import { rowsOf, steer, untilItIs } from "./payouts.js";
-import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork } from "./processes.js";
+import { Site, clearOfMidnight, eventually, skipSyncs, sqliteFile, startNetwork } from "./processes.js";
 import { randomHex } from "./rival.js";
+
+// Names change while a transfer waits, and its authorization lasts 5 s.
+skipSyncs();
 
 let site, network, shop, east, south, toEast, toSouth;
 let numbers = 0;

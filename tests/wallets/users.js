@@ -2,7 +2,7 @@
 
 import { execFile } from "node:child_process";
 import { once } from "node:events";
-import { cp, mkdtemp, writeFile } from "node:fs/promises";
+import { cp, mkdtemp } from "node:fs/promises";
 import http from "node:http";
 import http2 from "node:http2";
 import { join } from "node:path";
@@ -12,7 +12,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { FileJournal } from "../../sdk/dist/src/file-journal.js";
 import { Key, Network, Wallet } from "../../sdk/dist/src/index.js";
 import { TRELLIS } from "../devnet.js";
-import { eventually, run } from "../gateway/processes.js";
+import { eventually } from "../gateway/processes.js";
 
 /**
  * A node as its operator could run it. `lie` gets the path and the JSON of each reply to a GET, and may change the JSON.
@@ -95,22 +95,7 @@ export function statusWithin(ms, paying) {
   return Promise.race([paying.then(({ status }) => status), sleep(ms, "no answer", { ref: false })]);
 }
 
-/** The environment in which a program's clock is that many seconds slow, once there is that file. */
-export async function slowClock(site, seconds, { onceThereIs = "/" } = {}) {
-  const source = `
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t clock, struct timespec *time) {
-  int result = ((int (*)(clockid_t, struct timespec *))dlsym(RTLD_NEXT, "clock_gettime"))(clock, time);
-  if (clock == CLOCK_REALTIME && !access("${onceThereIs}", F_OK)) time->tv_sec -= ${seconds};
-  return result;
-}`;
-  await writeFile(join(site.folder, "slow.c"), source);
-  await run("cc", ["-shared", "-fPIC", "-o", "slow.so", "slow.c", "-ldl"], { cwd: site.folder });
-  return { LD_PRELOAD: join(site.folder, "slow.so") };
-}
+export { slowClock } from "../slow_clock.js";
 
 /** A journal in memory, which can be copied at any moment. Like a table, it refuses a field for which it has no column. */
 export function memoryJournal(records = new Map()) {
