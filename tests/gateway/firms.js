@@ -1,9 +1,8 @@
 // Firms, each set up with the commands that docs/gateway.md gives, and the back end that talks to its gateways.
 
 import { randomBytes } from "node:crypto";
-import { once } from "node:events";
 import { appendFile, readFile, rename, writeFile } from "node:fs/promises";
-import { Agent, createServer, request } from "node:http";
+import { Agent, request } from "node:http";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -11,6 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Webhook } from "standardwebhooks";
 
 import { TRELLIS } from "../devnet.js";
+import { listenApart } from "./listener.js";
 import { Process, eventually, trellis } from "./processes.js";
 
 export const SCOPES = ["read", "customers", "pay", "desk", "office", "review", "issuer", "metrics", "erase", "treasury"];
@@ -49,14 +49,12 @@ export class Receiver {
 
   async listen(site) {
     const [port, verifier] = [site.ports(1), new Webhook(this.secret)];
-    const server = createServer({ keepAliveTimeout: 60_000 }, async (call, reply) => {
-      const body = await text(call).catch(() => undefined);
-      if (body === undefined) return;
+    await listenApart(site, port, async ({ url, headers, body }) => {
       try {
-        const [event, id] = [verifier.verify(body, call.headers), call.headers["webhook-id"]];
-        if (call.url === "/screen") {
+        const [event, id] = [verifier.verify(body, headers), headers["webhook-id"]];
+        if (url === "/screen") {
           const answer = await this.screen(event);
-          return void reply.writeHead(typeof answer === "number" ? answer : 200).end(JSON.stringify(answer));
+          return { status: typeof answer === "number" ? answer : 200, body: JSON.stringify(answer) };
         }
         const told = event.type === "batch" ? event.data.map(({ id, ...one }) => [id, one]) : [[id, event]];
         if (event.type === "batch") this.batches.push(told.map(([id]) => id));
@@ -64,16 +62,14 @@ export class Receiver {
           const first = this.events.get(id) ?? event;
           if (JSON.stringify(first) !== JSON.stringify(event) && !this.mayDiffer(first, event)) throw new Error(`${id} has changed from ${JSON.stringify(first)} to ${JSON.stringify(event)}`);
         }
-        reply.statusCode = Math.max(...told.map(([, event]) => this.answer(event)));
-        if (reply.statusCode < 300 && call.url === "/events") for (const [id, event] of told) this.events.set(id, this.events.get(id) ?? event);
+        const status = Math.max(...told.map(([, event]) => this.answer(event)));
+        if (status < 300 && url === "/events") for (const [id, event] of told) this.events.set(id, this.events.get(id) ?? event);
+        return { status };
       } catch (error) {
         this.faults.push(error.message);
-        reply.statusCode = 400;
+        return { status: 400 };
       }
-      reply.end();
     });
-    await once(server.listen(port, "127.0.0.1"), "listening");
-    site.onClose(() => server.close().closeAllConnections());
     this.url = `http://127.0.0.1:${port}`;
   }
 

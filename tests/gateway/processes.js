@@ -29,7 +29,7 @@ export async function eventually(what, attempt, patienceMs = PATIENCE_MS) {
     let failure;
     const result = await (async () => attempt())().catch((error) => void (failure = error));
     if (result) return result;
-    if (Date.now() > deadline) throw new Error(`gave up waiting until ${what}`, { cause: failure });
+    if (Date.now() > deadline) throw new Error(`gave up waiting until ${what}${failure ? `; the last try said: ${failure.message}` : ""}`, { cause: failure });
   }
 }
 
