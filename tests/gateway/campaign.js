@@ -3,6 +3,7 @@
 //
 //   node gateway/campaign.js --remittances 100000 --per-second 300 --customers 3000 --seed 1 --restores 3
 //
+// A restore loses the spare copy too, unless `--spare 1` keeps it.
 // With `--holds 1`, in place of restores, some remittances are also held for review, and some are refunded.
 // With `--freezes 1`, also in place of restores, an issuer freezes and thaws customers, and each firm changes its seed.
 
@@ -45,7 +46,7 @@ const phoneOf = (firm, number) => `${prefixOf(firm.name)}${String(number).padSta
 
 /** Three firms with two gateways each. With `sqlite`, one firm's share a file instead of a server. Each firm's first
  * node can be made to lie, and each deals with a fourth firm that always does. With `holds`, all but the desk's screen their payments. */
-export async function setUp(site, { customers, sqlite, holds, freezes, ledgerMs, lifetimeMs }) {
+export async function setUp(site, { customers, sqlite, holds, freezes, keepsSpare, ledgerMs, lifetimeMs }) {
   const network = await startNetwork(site, { charter: { ledger_ms: ledgerMs, max_lifetime_ms: lifetimeMs } });
   const partner = new LyingPartner();
   await partner.setUp(site, network);
@@ -55,7 +56,7 @@ export async function setUp(site, { customers, sqlite, holds, freezes, ledgerMs,
     const ownFirst = network.nodes.toSorted((left, right) => (right.firm === name) - (left.firm === name));
     const liar = await LyingNode.before(site, ownFirst[0]);
     const nodes = [liar.url, ...ownFirst.map(({ api }) => api)];
-    return Object.assign(new Firm(site, network, name, database, { gateways: 2, remittances, nodes, screens: holds && name !== DESK }), { liar });
+    return Object.assign(new Firm(site, network, name, database, { gateways: 2, remittances, nodes, keepsSpare, screens: holds && name !== DESK }), { liar });
   };
   const firms = await Promise.all(["north", "east", DESK].map(firm));
   const world = { network, firms, partner, payments: [] };
@@ -184,7 +185,7 @@ async function injectSetbacks({ firms, payments }, count, random, { remittances,
   for (let turn = 0; turn < count; turn++) {
     const firm = firms[turn % firms.length];
     const { name, database, gateways } = firm;
-    const kinds = database.addStandby ? ["a standby that lags", "a backup under running gateways", "an empty database"] : ["an image of the machine", "an empty database"];
+    const kinds = database.addStandby ? ["a standby that lags", "a backup under running gateways", "an empty database"] : [firm.options.keepsSpare ? "a backup" : "an image of the machine", "an empty database"];
     const kind = kinds[(Math.floor(turn / firms.length) + (turn % firms.length)) % kinds.length];
     await sleep(1_000 * random());
     await claim(database);
@@ -209,7 +210,7 @@ async function injectSetbacks({ firms, payments }, count, random, { remittances,
     const [people, nameless] = [new Map(firm.people), await database.query("SELECT customer FROM lost_details")];
     await Promise.all(nameless.map(({ customer }) => eventually(`${customer} is known again`, () => firm.addCustomer(customer, people.get(customer)))));
     for (const machine of [database, ...gateways]) down.delete(machine);
-    setbacks.push({ firm: name, kind, keys: resent.length });
+    setbacks.push({ firm: name, kind, keys: resent.length, nameless: nameless.length });
   }
   return setbacks;
 }
@@ -274,9 +275,9 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
 }
 
 if (process.argv[1] === new URL(import.meta.url).pathname) {
-  const defaults = { remittances: "100000", "per-second": "300", customers: "3000", seed: "1", restores: "0", holds: "0", freezes: "0", "ledger-ms": "0" };
+  const defaults = { remittances: "100000", "per-second": "300", customers: "3000", seed: "1", restores: "0", spare: "0", holds: "0", freezes: "0", "ledger-ms": "0" };
   const { values } = parseArgs({ options: Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, { type: "string", default: value }])) });
-  const sizes = { remittances: +values.remittances, perSecond: +values["per-second"], customers: +values.customers, seed: +values.seed, restores: +values.restores, holds: +values.holds > 0, freezes: +values.freezes > 0, ledgerMs: +values["ledger-ms"] };
+  const sizes = { remittances: +values.remittances, perSecond: +values["per-second"], customers: +values.customers, seed: +values.seed, restores: +values.restores, keepsSpare: +values.spare > 0, holds: +values.holds > 0, freezes: +values.freezes > 0, ledgerMs: +values["ledger-ms"] };
   const site = await Site.open();
   try {
     const world = await setUp(site, sizes);
