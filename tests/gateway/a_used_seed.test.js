@@ -5,13 +5,14 @@ import { rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { knownBug } from "../known_bugs.js";
 import { DirectPayer } from "./direct_payer.js";
 import { Firm, http } from "./firms.js";
+import { LyingNode } from "./lying_node.js";
 import { outcome } from "./partner_firms.js";
 import { Site, eventually, sqliteFile, startNetwork, trellis } from "./processes.js";
 import { randomHex } from "./rival.js";
 import { customerSecret } from "./seeds.js";
+import { whileStopped } from "./setbacks.js";
 
 let site, network;
 before(async () => {
@@ -33,9 +34,10 @@ test("a gateway asks for an empty account's certificate only for the seed that `
 });
 
 /** Before its books begin, two customers' addresses get money, and one pays the other. */
-async function firmWithAPast(name) {
-  const firm = new Firm(site, network, name, sqliteFile(site, name));
+async function firmWithAPast(name, options) {
+  const firm = new Firm(site, network, name, sqliteFile(site, options?.folder ?? name), options);
   await firm.configure([]);
+  await rm(join(firm.dir, "made-by-init"));
   const [saver, spender] = ["saver", "spender"].map((id) => new DirectPayer(network.nodes[0].api, network.hash, customerSecret(firm.dir, id)));
   for (const { address } of [saver, spender]) await network.issue(address, "1", "USD");
   const watcher = network.nodes.find(({ name }) => name === "north-w1");
@@ -60,8 +62,27 @@ test("a customer who has paid before the books began gets its money back only to
   assert.deepEqual([await pay("old"), await pay(`${prefix}new`)], ["stale_key", "confirmed"]);
 });
 
-knownBug(330, test)("nor does its old key pay from new money", async () => {
+test("nor does its old key pay from new money (bug 330)", async () => {
   const { firm, pay } = await firmWithAPast("south");
   await firm.addCustomer("spender", {}, { USD: "1" });
+  assert.equal(await pay("old"), "stale_key");
+});
+
+test("nor after an import that sweeps nothing", async () => {
+  const { firm, pay } = await firmWithAPast("north", { folder: "importing" });
+  await firm.importCustomers(["spender,,"]);
+  await eventually("the gateway shows the prefix", async () => (await firm.call("GET", "/v1/status")).key_prefix);
+  assert.equal(await pay("old"), "stale_key");
+});
+
+test("one who is created while no node gives its history is checked once a node does", async () => {
+  const node = await LyingNode.before(site, network.nodes[0]);
+  node.lie = { history: () => "nothing" };
+  const { firm, pay } = await firmWithAPast("west", { nodes: [node.url] });
+  const prefix = async () => (await firm.call("GET", "/v1/status")).key_prefix;
+  await firm.addCustomer("spender", {}, { USD: "1" });
+  assert.equal(await prefix(), "");
+  await whileStopped(firm, () => (node.lie = {}));
+  await eventually("the books have a prefix", prefix);
   assert.equal(await pay("old"), "stale_key");
 });

@@ -21,7 +21,7 @@ before(async () => {
   site = await Site.open();
   const network = await startNetwork(site);
   const create = (name, options) => new Firm(site, network, name, sqliteFile(site, name), options);
-  east = create("east", { remittances: `limits = { unpaid_payees_per_day = ${ALLOWANCE} }\nphone_prefixes = ["+44"]`, screens: true });
+  east = create("east", { remittances: `limits = { unpaid_payees_per_day = ${ALLOWANCE} }\nphone_prefixes = ["+44"]`, screens: true, keepsSpare: true });
   [north, south, west] = ["north", "south", "west"].map((name) => create(name));
   await Promise.all([east.setUp([north, south, west]), ...[north, south, west].map((firm) => firm.setUp([east]))]);
   await Promise.all([north.addCustomer("ann", {}, { USD: "10" }), ...[...PAYEES, "bea", "cy"].map((id) => east.addCustomer(id, { name: id }))]);
@@ -59,12 +59,16 @@ knownBug(1144, test)("so do any number of such customers together", async () => 
   assert.equal((await lookUp(south, "cy", "honest")).name, "cy");
 });
 
-knownBug(1147, test)("a restore gives a partner no new allowance", async () => {
+test("a restore gives a partner no new allowance (bug 1147)", async () => {
   const restore = await SETBACKS["a backup"](east);
+  const rations = () => east.database.query("SELECT used FROM rations WHERE firm = 'west'");
+  await eventually("east counts a search", () => west.send("GET", "/v1/payees/+447700900009").then(rations).then((it) => it.length));
   await useUp(west);
+  const used = await rations();
   await restore();
   const code = await eventually("east answers", () => lookUp(west, "nobody").then(({ code }) => code !== "partner_unavailable" && code));
   assert.equal(code, "too_many_look_ups");
+  assert.deepEqual(await rations(), used);
 });
 
 knownBug(1146, test)("a partner cannot say that it has a number which nobody has given it", async () => {

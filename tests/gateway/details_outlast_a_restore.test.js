@@ -1,7 +1,7 @@
 // What a gateway has answered outlasts a restore of its database, since its folder has a spare copy. An erasure reaches that too.
 
 import assert from "node:assert/strict";
-import { readFile, readdir, rm, writeFile } from "node:fs/promises";
+import { appendFile, cp, readFile, readdir, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
@@ -9,11 +9,13 @@ import { knownBug } from "../known_bugs.js";
 import { startPair } from "./failover.js";
 import { Firm } from "./firms.js";
 import { beneficiaryOf, person } from "./partner_firms.js";
-import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
+import { Site, eventually, run, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 import { SETBACKS, imageOf, loseSpare, whileStopped } from "./setbacks.js";
 
 const PHONE = "+254700000001";
 const usd = (from, to, amount, more) => ({ from, to, amount, asset: "USD", ...more });
+
+const recordsOf = async ({ config }) => (await trellis("gateway", "records", config)).trim().split("\n").map((line) => JSON.parse(line).record);
 
 let site, network;
 before(async () => {
@@ -127,12 +129,59 @@ describe("with a spare copy", { concurrency: 3 }, () => {
     await north.addCustomer("ann");
   });
 
-  knownBug(1065, test)("names that are imported before the gateway has made its copy outlast a restore", async (t) => {
+  test("names that are imported before the gateway has made its copy outlast a restore (bug 1065)", async (t) => {
     const { north, backUp, get } = await open(t);
     const restore = await backUp();
     await whileStopped(north, () => loseSpare(north).then(() => north.importCustomers(["ann,,Ann Lee"])));
     await restore();
     assert.equal((await get("/v1/customers/ann")).name, "Ann Lee");
+  });
+
+  for (const runs of [false, true]) {
+    test(`so do those from a folder with no copy, while the gateway ${runs ? "runs" : "is stopped"}, and that folder keeps nothing`, async (t) => {
+      const { north, backUp, get } = await open(t, startPostgres);
+      const [restore, dir] = [await backUp(), `${north.dir}-admin`];
+      await cp(north.dir, dir, { recursive: true, filter: (path) => !path.endsWith("/spare") });
+      await writeFile(join(dir, "ann.csv"), "id,name\nann,Ann Lee\n");
+      const importAnn = () => trellis("gateway", "import", join(dir, "gateway.toml"), join(dir, "ann.csv"));
+      await (runs ? importAnn() : whileStopped(north, importAnn).then(() => north.ready()));
+      await eventually("the gateway has adopted them", async () => (await north.database.query("SELECT 1 FROM unspared").catch(() => [])).length === 0);
+      await restore();
+      assert.equal((await get("/v1/customers/ann")).name, "Ann Lee");
+      assert.equal((await get("/v1/audit")).entries.filter(({ action }) => action === "imported customers").length, 1);
+      assert.ok(!(await readdir(dir)).includes("spare"));
+    });
+  }
+
+  test("a webhook waits for the details that only a paused twin has (bug 1067)", async (t) => {
+    const { north } = await open(t, startPair, 2);
+    await north.addCustomer("ann", { phone: PHONE });
+    const [failOver, { receiver }] = [await SETBACKS["a standby that lags"](north), north];
+    receiver.answer = ({ type }) => (type === "payment.confirmed" ? 503 : 204);
+    const { id } = await north.call("POST", "/v1/payments", usd("shop", PHONE, "1"), { gateway: 1, key: "late" });
+    north.gateways[1].signal("SIGSTOP");
+    await failOver();
+    receiver.answer = () => 204;
+    await north.deposit(north.customers.get("ann"), "7", "USD");
+    await receiver.expect("deposit.received", ({ customer }) => customer === "ann");
+    north.gateways[1].signal("SIGCONT");
+    assert.equal((await receiver.expect("payment.confirmed", (it) => it.id === id)).to, PHONE);
+  });
+
+  test("a twin that comes back late puts back no erased number, though the other's copy is lost (bug 1062)", async (t) => {
+    const { north, erase, inDatabase } = await open(t, sqliteFile, 2);
+    await north.addCustomer("ann", { phone: PHONE });
+    const [putBack, [first, twin], UNKNOWN] = [await north.database.dump(), north.gateways, "+254700000002"];
+    for (const phone of [PHONE, UNKNOWN]) await north.send("PUT", `/v1/customers/${phone}/controls`, { blocked: true }, { gateway: 1 });
+    await twin.kill();
+    await erase("ann");
+    await whileStopped({ gateways: [first] }, () => loseSpare(north).then(putBack));
+    const count = async (table) => (await north.database.query(`SELECT 1 FROM ${table}`)).length;
+    await eventually("the erasure is finished again", () => count("finished_erasures"));
+    twin.start();
+    await eventually("the twin's entries are back, and gone through", async () => (await inDatabase()).includes("blocked") && (await count("erasures")) === 0);
+    const actions = JSON.stringify(await north.database.query("SELECT action FROM audit"));
+    assert.deepEqual([...new Set(actions.match(/\+\d+/g))], [UNKNOWN]);
   });
 
   knownBug(1067, test)("a name that only a paused twin has is not called lost", async (t) => {
@@ -158,14 +207,84 @@ describe("with a spare copy", { concurrency: 3 }, () => {
     await north.send("POST", "/v1/payments", usd("shop", east.customers.get("eve"), "60"), { key: "held" });
     await north.receiver.expect("review.held", () => true);
     const [{ ledger }] = await north.database.query("SELECT MAX(ledger) AS ledger FROM posted_events");
-    const records = async () => (await trellis("gateway", "records", north.config)).trim().split("\n").map((line) => JSON.parse(line).record);
-    await eventually("the log says that all were taken", async () => (await records()).some((it) => it?.setting?.delivered?.before.ledger > ledger));
+    await eventually("the log says that all were taken", async () => (await recordsOf(north)).some((it) => it?.setting?.delivered?.before.ledger > ledger));
     north.receiver.answer = () => 503;
     const [{ count }, again] = [await north.call("POST", "/v1/webhooks/replay", { since_ms: 1 }), new Set()];
     await restore();
     north.receiver.answer = (event) => (again.add(JSON.stringify(event)), 204);
     await eventually("all have come again", () => again.size === count);
     assert.deepEqual([count > 1, north.receiver.faults], [true, []]);
+  });
+
+  test("a replay that was answered still comes after a rebuild (bug 1325)", async (t) => {
+    const { north } = await open(t);
+    await eventually("the log says that the deposit was taken", async () => {
+      const [{ ledger }] = await north.database.query("SELECT MAX(ledger) AS ledger FROM posted_events");
+      return (await recordsOf(north)).some((it) => it?.setting?.delivered?.before.ledger > ledger && it.setting.delivered.but.length === 0);
+    });
+    north.receiver.answer = () => 503;
+    const [{ count }, again] = [await north.call("POST", "/v1/webhooks/replay", { since_ms: 1 }), new Set()];
+    await whileStopped(north, () => trellis("gateway", "rebuild", north.config));
+    north.receiver.answer = (event) => (again.add(event.type), 204);
+    await eventually("it has come again", () => again.size);
+    assert.deepEqual([count, ...again], [1, "deposit.received"]);
+  });
+
+  test("a rebuild of half a database takes the missing details from the copy (bug 1324)", async (t) => {
+    const { north, get } = await open(t, startPostgres);
+    await get("/v1/customers/shop/history");
+    await whileStopped(north, () => run("psql", ["-Xqc", "TRUNCATE personal_details", north.database.location]).then(() => trellis("gateway", "rebuild", north.config)));
+    assert.deepEqual([(await get("/v1/customers/shop")).name, (await get("/v1/audit/check")).problems], ["Corner", []]);
+  });
+
+  test("an erasure leaves the entries of a number's other holders, and takes its own (bug 1323)", async (t) => {
+    const { north, erase, get } = await open(t);
+    const remit = (purpose, more) => north.settle("/v1/remittances", usd(PHONE, "eve", "1", { firm: "east", details: { purpose }, ...more }));
+    for (const [id, name] of [["amy", "Amy Ash"], ["ann", "Ann Lee"], ["bea", "Bea Brandt"]]) {
+      await north.addCustomer(id, { name, phone: PHONE });
+      assert.equal((await north.send("PUT", "/v1/customers/shop", { phone: PHONE })).body.code, "phone_taken");
+      await remit(`for-${id}`);
+      if (id !== "bea") await north.addCustomer(id, { phone: null });
+    }
+    await remit("for-late", { originator: person("Ann Lee") });
+    await erase("ann");
+    assert.deepEqual([...new Set(JSON.stringify(await get("/v1/audit")).match(/for-\w+/g))].sort(), ["for-amy", "for-bea"]);
+  });
+
+  test("an erasure finds a former number that was given before the audit log began (bug 1322)", async (t) => {
+    const annex = await Site.open();
+    t.after(() => annex.close());
+    const firm = new Firm(annex, network, "north", sqliteFile(annex, "books"));
+    await firm.setUp([]);
+    await firm.addCustomer("ann", { phone: PHONE });
+    await whileStopped(firm, () => appendFile(firm.config, "\n[compliance]\n"));
+    await firm.settle("/v1/payments", usd(PHONE, "nobody", "1"));
+    await firm.addCustomer("ann", { phone: "+254700000002" });
+    await eventually("she is erased", () => firm.call("POST", "/v1/customers/ann/erasure", {}));
+    assert.doesNotMatch(JSON.stringify(await firm.database.query("SELECT detail FROM audit UNION SELECT phone FROM personal_details")), /25470000000/);
+  });
+
+  test("a restore while an erasure goes through the copy leaves no number in the audit log (bug 1326)", async (t) => {
+    const { north, backUp, erase, inDatabase } = await open(t);
+    const restore = await backUp();
+    await north.addCustomer("ann", { phone: PHONE });
+    await north.settle("/v1/payments", usd(PHONE, "shop", "1"));
+    const spare = join(north.dir, "spare", (await readdir(join(north.dir, "spare"))).find((name) => name.endsWith(".sqlite")));
+    const inSpare = (sql) => run("sqlite3", ["-cmd", ".timeout 30000", spare, sql]);
+    await inSpare("CREATE TRIGGER halt BEFORE UPDATE ON bodies WHEN OLD.text LIKE '%/v1/payments%' BEGIN SELECT RAISE(ABORT, 'halfway'); END");
+    north.send("POST", "/v1/customers/ann/erasure", {}).catch(() => {});
+    await eventually("the erasure has come to the payment", async () => (await readFile(north.gateways[0].log, "utf8")).includes("halfway"));
+    await north.gateways[0].kill();
+    await inSpare("DROP TRIGGER halt").then(restore);
+    await erase("ann");
+    assert.doesNotMatch(await inDatabase(), /254700000001/);
+  });
+
+  test("an erasure takes a name and a number out of misnamed fields (bug 1331)", async (t) => {
+    const { north, erase, inDatabase } = await open(t);
+    assert.equal((await north.send("PUT", "/v1/customers/shop", { full_name: "Secret", phone_number: PHONE })).status, 400);
+    await erase("shop");
+    assert.doesNotMatch(await inDatabase(), /Secret|254700000001/);
   });
 
   test("a payee's firm cannot name another beneficiary after the sender's restore (bug 419)", async (t) => {
@@ -183,7 +302,8 @@ describe("with a spare copy", { concurrency: 3 }, () => {
     [test, true, "back up, add ann, add others, hold, move, restore"],
     [test, false, "back up, add ann, add others, hold, move, restore"],
     [test, false, "add ann, back up, add others, restore, hold"],
-    [knownBug(309, test), false, "back up, add ann, add others, restore, hold"],
+    [test, false, "back up, add ann, add others, restore, hold"],
+    [knownBug(309, test), false, "back up, add ann, add others, give bob another, restore, hold"],
   ];
   for (const [test, keepsSpare, plot] of PLOTS) {
     test(`a held remittance pays no new holder of its number${keepsSpare ? "" : ", even if the copy is lost"}: ${plot}, move`, async (t) => {
@@ -195,6 +315,7 @@ describe("with a spare copy", { concurrency: 3 }, () => {
         "back up": async () => (steps.restore = await backUp()),
         "add ann": () => put("ann", PHONE),
         "add others": () => Promise.all([put("bob", null), put("cy", KEPT)]),
+        "give bob another": () => put("bob", "+254700000008"),
         hold: () => Promise.all(orders.map((order) => east.send("POST", ...order))),
         move: () => put("ann", null).then(() => Promise.all([put("bob", PHONE), put("cy", KEPT)])),
       };

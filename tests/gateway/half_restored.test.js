@@ -123,7 +123,7 @@ describe("half a database", { concurrency: 4 }, () => {
       await gateway.kill();
       await load(makeOld);
       const backup = await schemaThenData(database);
-      for (const table of ["posted_head", "posted_settings", "posted_answers", "posted_balances", "webhook_cursor", "posted_intents", "posted_reviews", "posted_entries", "posted_events"]) {
+      for (const table of ["posted_head", "posted_settings", "posted_answers", "posted_balances", "webhook_cursor", "posted_intents", "posted_reviews", "posted_entries", "posted_events", "personal_details", "audit", "posted_token_spending"]) {
         const [most, rest] = holdBack(backup, table);
         await whileStopped(firm, () => load(most));
         await says(new RegExp(`whole books: the table ${table}`));
@@ -132,6 +132,19 @@ describe("half a database", { concurrency: 4 }, () => {
       }
     });
   }
+
+  test("whole books without tallies open, though their only payment was to its own payer and their only name is lost", async (t) => {
+    const annex = await Site.open();
+    t.after(() => annex.close());
+    const firm = new Firm(annex, network, "north", await startPostgres(annex, "books"));
+    await firm.setUp([]);
+    await firm.addCustomer("ann", { name: "Ann Lee" }, { USD: "2" });
+    assert.equal((await firm.settle("/v1/payments", usd("ann", "ann", "1"))).status, "confirmed");
+    for (const change of [() => Promise.all([firm.database.empty(), loseSpare(firm)]), () => psql(firm.database, DROP_TALLIES)]) {
+      await whileStopped(firm, change);
+      await firm.ready();
+    }
+  });
 
   test("autovacuum does not keep whole books from being checked (bug 872)", async (t) => {
     const { firm, database, goOn, load } = await open(t, (annex, name) => startPostgres(annex, name, ["autovacuum_naptime=1"]));

@@ -4,14 +4,17 @@ import assert from "node:assert/strict";
 import { readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { slowClock } from "../slow_clock.js";
+import { knownBug } from "../known_bugs.js";
 import { Firm, http } from "./firms.js";
+import { LyingNode } from "./lying_node.js";
 import { Site, eventually, sqliteFile, startNetwork, trellis } from "./processes.js";
 import { accountSecret } from "./seeds.js";
 
 const DAY_S = 86_400;
-let site, network, west, successor;
+let site, network, west, successor, near, far;
 
 const inSite = (name) => join(site.folder, name);
 const admin = (firm) => join(network.dir, "admin", `${firm}.key`);
@@ -22,7 +25,9 @@ before(async () => {
   site = await Site.open();
   Object.assign(process.env, await slowClock(site, -31 * DAY_S, { onceThereIs: inSite("a-month-later") }));
   network = await startNetwork(site);
-  [west, successor] = ["west", "heir.north"].map((name) => new Firm(site, network, name, sqliteFile(site, name)));
+  [near, far] = await Promise.all([0, 0].map((place) => LyingNode.before(site, network.nodes[place])));
+  west = new Firm(site, network, "west", sqliteFile(site, "west"));
+  successor = new Firm(site, network, "heir.north", sqliteFile(site, "heir.north"), { nodes: [near.url, far.url] });
   await Promise.all([west.setUp([]), successor.setUp([west])]);
 });
 after(() => site?.close());
@@ -85,8 +90,12 @@ test("30 days after its notice, a quorum of admins frees the money of a firm who
   const noticed = (await successor.account()).basis.count;
   await eventually("the running gateway has raised an alarm", async () => (await successor.call("GET", "/v1/status")).alarms > 0);
 
+  // Its quickest node shows the accounts as they were (bug 1343).
+  const stale = JSON.stringify((await http(`${near.url}/v1/sealed-accounts?firm=north`)).body);
+  [near.lie, far.lie] = [() => stale, () => sleep(1_000)].map((lie) => ({ "sealed-accounts": lie }));
   await writeFile(inSite("a-month-later"), "");
   await eventually("the running gateway has objected", async () => (await successor.account()).basis.count > noticed);
+  near.lie = far.lie = {};
   await eventually("a month has passed", async () => (await http(`${network.nodes[0].api}/v1/network`)).body.close_time_ms > Date.now() + 30 * DAY_S * 1_000);
   assert.match(await refusal(pass(running, "next", ...holder)), /needs a notice/);
   assert.match(await pass(lost, "west", ...holder), /^Ledger \d+ gives ALL THE MONEY/);
@@ -96,4 +105,8 @@ test("30 days after its notice, a quorum of admins frees the money of a firm who
   assert.match(await empty(), /holds nothing/);
   await eventually("the successor has it", async () => Object.keys(await successor.balances("estate")).length === 2);
   assert.deepEqual(await successor.balances("estate"), { USD: "100.00", KES: "7.00" });
+});
+
+knownBug(1350, test)("an account whose gateway has objected shows no open notice", async () => {
+  assert.equal((await successor.account()).open_entries, 0);
 });

@@ -57,7 +57,7 @@ export class LyingNode {
       return reply.end();
     }
     const bytes = Buffer.from(await real.arrayBuffer());
-    const told = (real.ok && this.lie[route]?.(bytes)) || bytes;
+    const told = (real.ok && (await this.lie[route]?.(bytes))) || bytes;
     this.lies += told !== bytes;
     reply.end(told);
   }

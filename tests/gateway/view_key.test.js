@@ -1,13 +1,13 @@
 // What a supervisor can learn of a firm's books with its view key, and with neither its database nor its seed.
 
 import assert from "node:assert/strict";
-import { readFile, stat, writeFile } from "node:fs/promises";
+import { readFile, readdir, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
-import { Site, sqliteFile, startNetwork, trellis } from "./processes.js";
+import { Site, run, sqliteFile, startNetwork, trellis } from "./processes.js";
+import { whileStopped } from "./setbacks.js";
 
 let site, network, north, east, file, node, sent;
 
@@ -40,20 +40,42 @@ test("the log has each decision and each transfer's result, and no personal deta
   await failsWith(records(north.config, "--until", "99999999"), /newest ledger/);
 });
 
-knownBug(1149, test)("reconciliation finds money that was moved between two customers, with entries to fit", async () => {
-  // A balance's body begins with its customer's id, its asset and the length of its amount, whose lowest byte follows.
-  async function add(customer, units) {
-    const [{ body }] = await north.database.query(`SELECT body FROM posted_balances WHERE customer = '${customer}'`);
+/** Moves money from Ann to Bea in the database, with entries to fit. */
+async function forge({ database }, units) {
+  for (const [customer, change] of [["ann", -units], ["bea", units]]) {
+    // A balance's body begins with its customer's id, its asset and the length of its amount, whose lowest byte follows.
+    const [{ body }] = await database.query(`SELECT body FROM posted_balances WHERE customer = '${customer}'`);
     const [bytes, at] = [Buffer.from(body, "base64"), 4 + customer.length + 3];
-    bytes[at] += units;
-    await north.database.execute(`
-      UPDATE posted_balances SET amount = amount + (${units}), body = '${bytes.toString("base64")}' WHERE customer = '${customer}';
-      UPDATE posted_entries SET amount = amount + (${units}) WHERE customer = '${customer}' AND kind IN ('payment', 'transfer_received')`);
+    bytes[at] += change;
+    await database.execute(`
+      UPDATE posted_balances SET amount = amount + (${change}), body = '${bytes.toString("base64")}' WHERE customer = '${customer}';
+      UPDATE posted_entries SET amount = amount + (${change}) WHERE customer = '${customer}' AND kind IN ('payment', 'transfer_received')`);
   }
-  const move = (units) => add("ann", -units).then(() => add("bea", units));
-  await move(1);
-  const { exitCode } = await north.reconcile().finally(() => move(-1));
-  assert.equal(exitCode, 1);
+}
+
+test("reconciliation finds money that was moved between two customers, with entries to fit (bug 1149)", async () => {
+  await forge(north, 1);
+  const { exitCode } = await north.reconcile().finally(() => forge(north, -1));
+  assert.deepEqual([exitCode, (await north.reconcile()).exitCode], [1, 0]);
+});
+
+test("neither a later payment nor deleting the checksum hides that, and a rebuild mends it", async () => {
+  const firm = new Firm(site, network, "south", sqliteFile(site, "south"), { nodes: [node] });
+  await firm.setUp([]);
+  await Promise.all([firm.addCustomer("ann", {}, { USD: "100" }), firm.addCustomer("bea")]);
+  const pay = () => firm.settle("/v1/payments", { from: "ann", to: "bea", amount: "1", asset: "USD" });
+  const dropChecksum = () => firm.database.execute("DELETE FROM balance_checksum");
+  async function alarmsAfter(work, then) {
+    await whileStopped(firm, work).then(() => firm.ready()).then(then);
+    return (await firm.reconcile()).alarms.length;
+  }
+  await pay().then(() => firm.reconcile());
+  assert.equal(await alarmsAfter(dropChecksum), 0, "books of an older release get a checksum");
+  assert.equal(await alarmsAfter(() => forge(firm, 1), pay), 1);
+  const spare = (await readdir(join(firm.dir, "spare"))).find((name) => name.endsWith(".sqlite"));
+  const letDaysPass = () => run("sqlite3", [join(firm.dir, "spare", spare), "UPDATE notes SET time_ms = 0"]);
+  assert.equal(await alarmsAfter(() => letDaysPass().then(dropChecksum)), 1);
+  assert.equal(await alarmsAfter(() => trellis("gateway", "rebuild", firm.config)), 0);
 });
 
 test("an audit gives every balance and its backing, whatever the database says", async () => {

@@ -232,6 +232,27 @@ describe("webhooks", { concurrency: true }, () => {
     });
   }
 
+  test("outlast such a restore from the firm's first event on", async (t) => {
+    const annex = await Site.open();
+    t.after(() => annex.close());
+    const firm = new Firm(annex, network, "east", sqliteFile(annex, "books"), { gateways: 2 });
+    await firm.configure([]);
+    const [[sender, twin], { receiver }] = [firm.gateways, firm];
+    await writeFile(twin.config, (await readFile(twin.config, "utf8")).replace(/^\[webhook\]\n.*\n.*\n/m, ""));
+    receiver.answer = () => 503;
+    sender.start();
+    await eventually("it has a mark before any event", async () => (await marks(firm)).length > 0);
+    await firm.addCustomer("ann", {}, { USD: "1" });
+    await sender.kill();
+    await Promise.all([firm.database.empty(), loseSpare(firm)]);
+    twin.start();
+    await eventually("the twin is ready", async () => (await http(`${twin.url}/ready`)).status === 200);
+    await eventually("the twin has looked at the event", async () => (await firm.database.query("SELECT 1 FROM webhook_cursor WHERE ledger > (SELECT MAX(ledger) FROM posted_events)")).length > 0);
+    receiver.answer = () => 204;
+    sender.start();
+    await receiver.expect("deposit.received", () => true);
+  });
+
   test("tell nothing of the time in which none was configured, and lose nothing from before it", async () => {
     const firm = await open("south", "unconfigured");
     await allTaken(firm);

@@ -1,6 +1,7 @@
 // A credit's review is named by its ledger, and a restart of the network gives the numbers of lost ledgers to new ones.
 
 import assert from "node:assert/strict";
+import { rmSync } from "node:fs";
 import { test } from "node:test";
 
 import { Firms, allNeed, eventually } from "./firms.js";
@@ -42,5 +43,10 @@ test("no review gets the id of one that a restart of the network gave up", async
   const { id } = lost.find((review) => placeOf(review) === placeOf(successor));
   assert.equal((await ask(`/v1/reviews/${id}/decision`, { allow: true })).code, "not_found");
   assert.equal(successor.proposal.subject.review, successor.id);
+
+  await it.stop("gateway");
+  for (const ending of ["", "-wal", "-shm"]) rmSync(it.path(`gw/books.sqlite${ending}`), { force: true });
+  it.start("gateway");
+  assert.equal((await ask(`/v1/reviews/${id}/decision`, { allow: true })).code, "not_found", "nor in books that were emptied since");
   assert.equal((await ask(`/v1/reviews/${successor.id}/decision`, { allow: false })).state, "refused");
 });

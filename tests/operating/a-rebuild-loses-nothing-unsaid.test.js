@@ -3,20 +3,22 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { cpSync } from "node:fs";
+import { once } from "node:events";
+import { cpSync, rmSync } from "node:fs";
+import { createServer } from "node:http";
 import { test } from "node:test";
 
 import { Firms, allNeed, eventually } from "./firms.js";
 import { STAYING, backUp } from "./going_back.js";
 
 /** Gives the gateway rules, and returns a function that asks it as an officer until the answer is final. */
-async function addOfficer(it) {
+async function addOfficer(it, more = "") {
   const token = (await it.ok("gateway token gw/gateway.toml officer read pay review")).trim();
-  it.write("gw/gateway.toml", `${it.read("gw/gateway.toml")}\n[compliance]\napproval_above = { USD = "5" }\n`);
+  it.write("gw/gateway.toml", `${it.read("gw/gateway.toml")}\n[compliance]\napproval_above = { USD = "5" }\n${more}`);
   await it.stop("gateway");
   it.start("gateway");
-  return async (method, route, body) => {
-    const headers = { authorization: `Bearer ${token}`, "content-type": "application/json", "idempotency-key": route };
+  return async (method, route, body, bearer = token) => {
+    const headers = { authorization: `Bearer ${bearer}`, "content-type": "application/json", "idempotency-key": route };
     let reply;
     await eventually(`${route} is answered`, async () => {
       reply = await it.get("gateway", route, { method, headers, body: JSON.stringify(body) });
@@ -136,4 +138,85 @@ test("after a restart of the network that gave up ledgers", async (t) => {
     assert.ok((await rebuild(it, "late")).some(({ customer }) => customer?.id === "gus"));
     await it.ok("gateway import late/gateway.toml gus.csv");
   });
+});
+
+test("after a restart whose new chain accepts a lost append again", async (t) => {
+  const it = await Firms.found(t, 38, allNeed(3, ["a", "b", "c", "d"]), { moreCharter: "max_lifetime_ms = 3600000" });
+  const gateway = await it.openGateway("a", STAYING);
+  const eraser = (await it.ok("gateway token gw/gateway.toml eraser erase")).trim();
+  await it.ok("gateway token gw/gateway.toml stolen read");
+  const ask = await addOfficer(it);
+  await ask("PUT", "/v1/customers/maria/controls", { blocked: false, daily_limits: { USD: "99" } });
+  await gateway.addCustomer("eli", { name: "Eli Erased" });
+
+  const restart = await backUp(it);
+  for (const USD of ["9", "4"]) await ask("PUT", "/v1/customers/maria/controls", { blocked: false, daily_limits: { USD } });
+  await gateway.addCustomer("gone", { name: "Gus Gone" });
+  await ask("POST", "/v1/customers/eli/erasure", {}, eraser);
+  it.write("gw/gateway.toml", it.read("gw/gateway.toml").replace(/\[\[token\]\]\nname = "stolen"\n.*\n.*\n/, ""));
+  await it.stop("gateway");
+  it.start("gateway");
+  const log = async () => (await it.ok("gateway records gw/gateway.toml")).trim().split("\n").map((line) => JSON.parse(line));
+  const honoursStolen = async () => "stolen" in (await log()).findLast(({ record }) => record?.setting?.policy).record.setting.policy.tokens;
+  await eventually("the token is revoked", async () => !(await honoursStolen()));
+  await ask("GET", "/v1/customers/gone/history");
+  let payment;
+  await eventually("a node gives the first change's append", async () => {
+    const first = (await log()).find(({ record }) => record?.controls?.written[0] === "9");
+    return (payment = first && (await it.get("a-1", `/v1/payments/${first.append}/receipt?firm=a`)).receipt?.payment);
+  });
+  const sendAgain = { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify({ payment }) };
+  await it.stop("gateway");
+  await restart({ meanwhile: () => eventually("the append is accepted again", async () => (await it.get("a-1", "/v1/payments", sendAgain)).status === "confirmed") });
+  await it.stop("gateway");
+  cpSync(it.path("gw/spare"), it.path("spare"), { recursive: true });
+  await rebuild(it, "gw");
+
+  await t.test("a revoked token stays revoked, before any gateway has started (bug 1328)", async () => assert.equal(await honoursStolen(), false));
+
+  await t.test("a rebuild records the later of two lost limits (bug 1060)", async () => {
+    it.start("gateway");
+    assert.deepEqual((await ask("GET", "/v1/customers/maria/controls")).daily_limits, { USD: "4" });
+  });
+
+  await t.test("it records a lost erasure too, so that no restore undoes that (bug 1321)", () =>
+    eventually("the log has it", async () => (await log()).some(({ record }) => record?.erasure?.customer === "eli")));
+
+  await t.test("books that were emptied in place of that can erase a customer of the lost ledgers (bug 1071)", async () => {
+    await it.stop("gateway");
+    for (const name of ["books.sqlite", "books.sqlite-wal", "books.sqlite-shm", "spare"]) rmSync(it.path(`gw/${name}`), { force: true, recursive: true });
+    cpSync(it.path("spare"), it.path("gw/spare"), { recursive: true });
+    it.start("gateway");
+    assert.equal((await ask("GET", "/v1/customers/gone")).code, "not_found");
+    const kept = () => execFileSync("sqlite3", ["-cmd", ".timeout 30000", it.path("gw/books.sqlite"), "SELECT details FROM personal_details UNION SELECT detail FROM audit"]).toString();
+    assert.match(kept(), /Gus Gone/);
+    assert.equal((await ask("POST", "/v1/customers/gone/erasure", {}, eraser)).code, undefined);
+    assert.doesNotMatch(kept(), /Gus Gone/);
+  });
+});
+
+test("a payment that was refused after its screening does not pay by itself after a rebuild (bug 1332)", async (t) => {
+  let status = 503;
+  const service = createServer((call, reply) => call.resume().on("end", () => reply.writeHead(status).end('{"verdict":"allow"}')));
+  await once(service.listen(0, "127.0.0.1"), "listening");
+  t.after(() => service.close().closeAllConnections());
+  const url = `http://127.0.0.1:${service.address().port}`;
+  const it = await Firms.found(t, 38, allNeed(3, ["a", "b", "c", "d"]));
+  const gateway = await it.openGateway("a", STAYING);
+  await Promise.all([gateway.addCustomer("shop"), gateway.deposit(10)]);
+  await eventually("the deposit is credited", gateway.balance);
+  const ask = await addOfficer(it, `screening_url = "${url}"\n[webhook]\nurl = "${url}"\nsecret = "whsec_${btoa("x".repeat(24))}"\n`);
+  await eventually("it waits for the service", async () => (await gateway.order("k", "maria", "shop", "1")).code === "held");
+
+  const restart = await backUp(it);
+  await ask("PUT", "/v1/customers/maria/controls", { blocked: true });
+  status = 200;
+  assert.equal((await gateway.pay("k", "maria", "shop", "1")).unpaid, true);
+  await ask("PUT", "/v1/customers/maria/controls", { blocked: false });
+  await ask("GET", "/v1/customers/maria/history");
+  await restart();
+  await it.stop("gateway");
+  await rebuild(it, "gw");
+  it.start("gateway");
+  assert.deepEqual((await ask("GET", "/v1/reviews?state=held")).reviews.map((review) => review.idempotency_key), ["k"]);
 });

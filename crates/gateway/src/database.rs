@@ -14,7 +14,7 @@ mod sqlite_file;
 pub mod tallies;
 
 use std::fs::{self, OpenOptions, Permissions};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -218,7 +218,7 @@ impl Database {
     pub(crate) async fn commit_with_spare(
         &self,
         mut session: Session,
-        items: &[impl serde::Serialize],
+        items: &[impl spare::Item],
     ) -> Result<()> {
         if items.is_empty() {
             return session.commit().await;
@@ -229,8 +229,31 @@ impl Database {
         );
         let sql = "INSERT INTO spare_receipts VALUES ($1)";
         session.execute(sql, vec![receipt.as_str().into()]).await?;
-        let (spared, committed) = tokio::join!(self.spare.append(&receipt, text), session.commit());
-        committed.and(spared)
+        let append = self.spare.append(&receipt, text);
+        if self.spare.is_own() {
+            let (spared, committed) = tokio::join!(append, session.commit());
+            return committed.and(spared).map(drop);
+        }
+        // A command may have to wait for a gateway's writes to the file.
+        let mut session = session.without_haste().await?;
+        if !append.await? {
+            let ids = items.iter().filter_map(spare::Item::row_id);
+            let rows = Vec::from_iter(ids.map(|id| serde_json::json!({ "id": id })));
+            session
+                .upsert("unspared", &rows, "ON CONFLICT DO NOTHING")
+                .await?;
+        }
+        session.commit().await
+    }
+
+    /// For a command that writes details. Books in a `file` show that this is the gateway's machine, and who its user is.
+    pub(crate) fn begin_spare(&self, file: &str) {
+        let begin = || self.spare.create_for(fs::metadata(file)?.uid());
+        if !self.is_postgres()
+            && let Err(error) = begin()
+        {
+            tracing::warn!(%error, "cannot make the spare copy, so the gateway fills it when it starts");
+        }
     }
 
     /// For checking it.

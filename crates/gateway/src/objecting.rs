@@ -63,7 +63,7 @@ async fn has_open_entries(
     let survey = Network::reach(config, nodes)
         .await
         .ok()?
-        .survey()
+        .survey_since(since_ms)
         .await
         .ok()?;
     let account = survey
@@ -71,5 +71,5 @@ async fn has_open_entries(
         .iter()
         .find(|it| it.address == books.address())?;
     let is_known = books.postings().borrow().account.as_ref()?.basis == account.basis;
-    (is_known && survey.header.close_time_ms >= since_ms).then_some(account.open_entries > 0)
+    is_known.then_some(account.open_entries > 0)
 }

@@ -5,6 +5,7 @@
 //! | A day's entries, and what that day did to the account and the unswept deposits | An entry is lost or changed |
 //! | All balances, and the account with the unswept deposits (the law) | A balance is |
 //! | Each customer's balance, and its entries | One of the two is |
+//! | All balances, and their checksum | Money was moved between customers in the database |
 //! | The account in the books, and on a node | The books are not of this chain |
 //! | Each customer's unswept deposits, and what a node has at its addresses | The books have missed some money |
 
@@ -26,6 +27,9 @@ use crate::error::{ApiError, ErrorCode};
 use crate::model::{AuditCheck, Balance, Day, Difference, Positions, Reconciliation};
 
 const ACTIVE_CUSTOMERS: usize = 2_000;
+/// With more addresses than this, reading every balance is too slow for a page.
+const SMALL_BOOKS: u64 = 100_000;
+const FORGED: &str = "the balances do not match their checksum, so they were changed in the database; stop the gateways, and run `trellis gateway rebuild` or restore a backup";
 const CUSTOMERS_IN_A_PAGE: usize = 1_000;
 const PAGES_AT_ONCE: usize = 8;
 /// Of each page.
@@ -113,7 +117,11 @@ impl Office {
                 (self.check_everyone(others, &mut differences).await?, true)
             }
         };
-        let alarms = Vec::from_iter(self.alarms().await?.iter().map(Alarm::to_string));
+        let mut alarms = Vec::from_iter(self.alarms().await?.iter().map(Alarm::to_string));
+        let reads_all = coverage != Coverage::Active || totals.head.addresses <= SMALL_BOOKS;
+        if reads_all && self.books.has_forged_balances().await? {
+            alarms.push(FORGED.into());
+        }
         Ok(Reconciliation {
             day,
             ledger: totals.head.last.sequence,

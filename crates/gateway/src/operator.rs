@@ -6,15 +6,14 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use trellis_books::records::Setting;
-use trellis_books::{Authority, Change, Decision, Request, Text};
+use trellis_books::{Authority, Change, Decision, Request};
 use trellis_client::wallet::Nodes;
 use trellis_ledger::trust::{self, SignedEdit};
 use trellis_ledger::{Amendment, PublicKey};
 
-use crate::account::new_key_prefix;
 use crate::config::Config;
 use crate::error::{ErrorCode, Reply, SetupError};
-use crate::forgotten_keys::find_forgotten_payment;
+use crate::forgotten_keys::ForgottenKeys;
 use crate::giving_up::PATIENCE;
 use crate::intake::grounds;
 use crate::model::{CustomerDetails, id_or_phone};
@@ -30,6 +29,7 @@ pub struct Operator {
     config: Config,
     pub(crate) engine: Engine,
     older: OlderOutputs,
+    forgotten: ForgottenKeys,
     pub office: Office,
 }
 
@@ -45,7 +45,9 @@ impl Operator {
             }
         }
         books.learn_of_rules().await;
+        books.database.begin_spare(&config.database);
         Ok(Operator {
+            forgotten: ForgottenKeys::new(config, books, &engine.intake, &engine.nodes)?,
             config: config.clone(),
             office: Office::new(books.clone(), Nodes::new(engine.nodes.clone())?),
             older: engine.older_outputs()?,
@@ -56,6 +58,8 @@ impl Operator {
     /// Returns their addresses.
     pub async fn import(&self, customers: Vec<(String, CustomerDetails)>) -> Reply<Vec<PublicKey>> {
         let Engine { books, intake, .. } = &self.engine;
+        let ids = Reply::from_iter(customers.iter().map(|it| id_or_phone(&it.0)))?;
+        self.forgotten.check_before_creating(ids).await?;
         let orders = Arc::new(Orders::new(books.clone(), intake.clone(), None));
         let saved = orders.put_customers(customers).await?;
         Ok(Vec::from_iter(saved.iter().map(|it| it.address.0)))
@@ -74,24 +78,24 @@ impl Operator {
         Ok(())
     }
 
-    /// To be called before [`Operator::sweep`]. Returns the new key prefix, if one of these customers shows that the books need one.
-    pub async fn bar_forgotten_keys(
-        &self,
-        customers: impl Iterator<Item = &str>,
-    ) -> Reply<Option<Text>> {
+    /// To be called before [`Operator::sweep`]. The books get a key prefix, if one of these customers shows that they need one.
+    pub async fn bar_forgotten_keys(&self, customers: impl Iterator<Item = &str>) -> Reply<()> {
         let customers = Reply::<Vec<_>>::from_iter(customers.map(id_or_phone))?;
-        let has_prefix = (self.engine.books).look(|rows| !rows.tables.key_prefix().is_empty());
-        if has_prefix.await? {
-            return Ok(None);
-        }
-        let found = find_forgotten_payment(&self.config, &self.engine, &customers).await;
-        let Some(payment) = found.map_err(|error| ErrorCode::TryLater.because(error))? else {
-            return Ok(None);
-        };
-        tracing::warn!(%payment, "a customer has made a payment that the books have forgotten");
-        let prefix = new_key_prefix();
-        self.record(Setting::KeyPrefix(prefix.clone())).await?;
-        Ok(Some(prefix))
+        self.forgotten
+            .check_before_sweeping(&self.config, &customers)
+            .await
+    }
+
+    pub async fn key_prefix(&self) -> Reply<Option<String>> {
+        self.forgotten.prefix().await
+    }
+
+    /// Returns once what was imported would outlast a restore, unless that needs a gateway and none runs.
+    pub async fn await_spare_copy(&self) -> Reply<()> {
+        let adopted = timeout(PATIENCE, self.engine.books.await_adoption()).await;
+        let late =
+            |_| ErrorCode::TryLater.because("no gateway has put the details in its spare copy yet");
+        Ok(adopted.map_err(late)??)
     }
 
     pub async fn phone_owners(&self, phones: Vec<&String>) -> Reply<HashMap<String, String>> {

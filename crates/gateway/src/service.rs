@@ -22,6 +22,7 @@ use crate::config::{Config, read_file};
 use crate::database::{Database, DatabaseError};
 use crate::expiry::end_expired;
 use crate::follower::{Follower, Vouching};
+use crate::forgotten_keys::ForgottenKeys;
 use crate::giving_up::PATIENCE;
 use crate::http::Port;
 use crate::intake::Intake;
@@ -239,6 +240,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
     (books.check_audit_anchor())
         .map_err(|cause| SetupError::file(&config.audit_mark_file, cause))?;
     books.own_spare().await?;
+    books.begin_checksum().await?;
     let audited = books.audit("gateway", "started", &config.audited()).await;
     audited.map_err(|_| SetupError::Unaudited)?;
     let http = crate::http::client(read_roots(config)?.as_deref())?;
@@ -335,7 +337,11 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
     };
     tasks.spawn(reviewer.run());
 
+    let forgotten = ForgottenKeys::new(config, books, intake, nodes)?;
+    tasks.spawn(forgotten.clone().check_later());
+
     let api = Api {
+        forgotten,
         payouts,
         treasury,
         remittances,

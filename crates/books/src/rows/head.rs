@@ -89,6 +89,11 @@ impl Account {
         self.recent.push_back(ShortId::of(append));
     }
 
+    /// Whether all of its appends are among the recent ones.
+    pub fn remembers_all(&self) -> bool {
+        self.recent.len() < Account::RECENT_APPENDS
+    }
+
     /// Whether the append is among the recent ones.
     pub fn has_accepted(&self, append: &Hash) -> bool {
         self.recent.contains(&ShortId::of(append))

@@ -32,30 +32,43 @@ pub async fn import(config: &Config, file: &Path, sweep: bool, user: &str) -> Re
             .await
             .with_context(refused)?;
     }
+    let former_prefix = operator.key_prefix().await?;
+    let imported = import_all(&operator, &customers, sweep, user).await;
+    if let (None, Ok(Some(prefix))) = (former_prefix, operator.key_prefix().await) {
+        eprintln!(
+            "These books have forgotten payments from before their account, so each new idempotency key must now begin with {prefix}\n\
+             Set the customers' blocks and limits again, and see docs/gateway/upgrade.md"
+        );
+    }
+    imported
+}
+
+async fn import_all(
+    operator: &Operator,
+    customers: &[Listed],
+    sweep: bool,
+    user: &str,
+) -> Result<()> {
     println!("id,address");
     let parts = stream::iter(customers.chunks(CUSTOMERS_IN_A_PART));
     let mut imported = parts
-        .map(|part| import_part(&operator, part, user))
+        .map(|part| import_part(operator, part, user))
         .buffered(PARTS_AT_ONCE);
     while let Some(lines) = imported.try_next().await? {
         print!("{lines}");
     }
-    if sweep {
+    let finish = async {
+        operator.await_spare_copy().await?;
+        if !sweep {
+            return Ok(());
+        }
         let ids = || customers.iter().map(|it| it.id.as_str());
-        let swept = async {
-            if let Some(prefix) = operator.bar_forgotten_keys(ids()).await? {
-                eprintln!(
-                    "These books have forgotten payments from before their account, so each new idempotency key must now begin with {prefix}\n\
-                     Set the customers' blocks and limits again, and see docs/gateway/upgrade.md"
-                );
-            }
-            operator.sweep(ids()).await
-        };
-        swept
-            .await
-            .context("all were imported, and it is safe to run this again")?;
-    }
-    Ok(())
+        operator.bar_forgotten_keys(ids()).await?;
+        operator.sweep(ids()).await
+    };
+    finish
+        .await
+        .context("all were imported, and it is safe to run this again")
 }
 
 /// Returns the lines to print.

@@ -52,12 +52,17 @@ impl<'a> Network<'a> {
 
     /// The newest that any node proves.
     pub async fn survey(&self) -> Result<Survey, SetupError> {
-        best(
-            self.nodes,
-            |node| self.survey_at(node),
-            |it| it.header.sequence,
-        )
-        .await
+        self.survey_since(0).await
+    }
+
+    /// The same, of a ledger that closed at `since_ms` or later. A near node that is behind then hides no far one.
+    pub async fn survey_since(&self, since_ms: u64) -> Result<Survey, SetupError> {
+        let recent = |node| async move {
+            let survey = Some(self.survey_at(node).await?);
+            (survey.filter(|it| it.header.close_time_ms >= since_ms))
+                .ok_or_else(|| not_yet(node, "is behind"))
+        };
+        best(self.nodes, recent, |it| it.header.sequence).await
     }
 
     /// The trust map that a ledger left. Without that ledger's proven `hash`, it is the newest that any node shows.

@@ -7,7 +7,7 @@ use super::extract::{Caller, InPath, InQuery, Page};
 use super::state::{Reply, Routes, Shared, find};
 use crate::config::Scope;
 use crate::http::InBody;
-use crate::model::{Customer, CustomerDetails, CustomerPage};
+use crate::model::{Customer, CustomerDetails, CustomerPage, check_id, id_or_phone};
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -31,6 +31,11 @@ pub async fn put_customer(
 ) -> Reply<Customer> {
     caller.needs(Scope::Customers)?;
     let may_take_phone = caller.needs(Scope::Pay).is_ok();
+    check_id(&id)?;
+    details.check()?;
+    api.forgotten
+        .check_before_creating(vec![id_or_phone(&id)?])
+        .await?;
     api.orders
         .put_customer(&caller.token, &id, &details, may_take_phone)
         .await

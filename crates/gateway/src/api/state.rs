@@ -13,6 +13,7 @@ use crate::books::Books;
 use crate::certificates::Certificates;
 use crate::error::{ApiError, ErrorCode};
 use crate::follower::Vouching;
+use crate::forgotten_keys::ForgottenKeys;
 use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::model::Customer;
@@ -34,6 +35,7 @@ pub struct Api {
     pub remittances: Arc<Remittances>,
     pub payouts: Arc<Payouts>,
     pub treasury: Arc<Treasury>,
+    pub forgotten: ForgottenKeys,
     pub office: Office,
     pub receipts: Receipts,
     pub certificates: Certificates,

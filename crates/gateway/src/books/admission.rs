@@ -55,7 +55,7 @@ pub(super) async fn renew(database: &Database, session: &mut Session) -> Result<
     database.place().admit(session).await
 }
 
-/// For the transaction that empties books which were not whole. What is left of the other tables counts as all that there is.
+/// For the transaction that empties books which were not whole. What is left of the other tables, and in spare copies, counts as all that there is.
 pub async fn salvage(database: &Database, session: &mut Session) -> Result<()> {
     schema::inspect_schema(session).await?;
     for table in ["posted_bases", "webhook_cursor"] {
@@ -64,6 +64,10 @@ pub async fn salvage(database: &Database, session: &mut Session) -> Result<()> {
         }
     }
     session.migrate().await?;
+    // Nothing says which rows of the spare copies are among those that are missing.
+    session
+        .script("DELETE FROM spare_marks; DELETE FROM spare_receipts")
+        .await?;
     tallies::gather(session).await?;
     for table in tallies::tables(session, i64::MAX) {
         table.begin(session).await?;

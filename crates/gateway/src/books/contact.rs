@@ -82,6 +82,11 @@ impl Contact {
         }
     }
 
+    /// Whether the contact with that hash had no phone number.
+    pub(super) fn had_no_phone(hash: Hash) -> bool {
+        Shape::of(hash).has_no_phone
+    }
+
     /// Whether the contact with that hash only took the place of one that a restore had lost.
     pub(super) fn was_sent_again(hash: Hash) -> bool {
         Shape::of(hash).was_sent_again

@@ -97,7 +97,14 @@ impl Books {
     ) -> Reply<Hash> {
         let old = &known.contact;
         let may_be_same = old.phone_lost || old.name_lost && old.phone == new.phone;
-        let Some(row) = known.row.as_ref().filter(|_| may_be_same) else {
+        let gets_its_first = |row: &rows::Customer| {
+            new.phone.is_some() && row.profile.details.is_some_and(Contact::had_no_phone)
+        };
+        let Some(row) = known
+            .row
+            .as_ref()
+            .filter(|it| may_be_same && !gets_its_first(it))
+        else {
             return self.keep_contact(customer, new, known.ledger).await;
         };
         let kept_ms = match old.has_lost_both() {
@@ -115,6 +122,17 @@ impl Books {
                     .await
             }
         }
+    }
+
+    /// For a number that the customer is about to give up. The audit log may name the customer by it, and not say whose it was,
+    /// so an erasure must still find it. No profile has these details, and so they claim no number.
+    pub async fn keep_former_number(&self, customer: &Text, phone: &str, as_of: u64) -> Reply<()> {
+        if !self.has_compliance() {
+            return Ok(());
+        }
+        let mut row = DetailsRow::new(customer, Hash(rand::random()), "{}".into(), as_of);
+        row.phone = Some(phone.into());
+        self.details.keep(row).await.map(drop)
     }
 
     async fn keep_dated(

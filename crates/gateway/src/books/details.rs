@@ -20,7 +20,7 @@ pub(super) const DETAILS_ID: Key = Key {
     table: "personal_details",
     column: "id",
 };
-const DETAILS_PHONE: Key = Key {
+pub(super) const DETAILS_PHONE: Key = Key {
     column: "phone",
     ..DETAILS_ID
 };
@@ -28,7 +28,7 @@ pub(super) const ERASED_ID: Key = Key {
     table: "erased_details",
     ..DETAILS_ID
 };
-const LOST_CUSTOMER: Key = Key {
+pub(super) const LOST_CUSTOMER: Key = Key {
     table: "lost_details",
     column: "customer",
 };

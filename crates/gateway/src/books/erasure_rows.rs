@@ -1,30 +1,36 @@
 //! What erasures do to rows that are put back from a spare copy, before or after restored books have posted them.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::RangeInclusive;
 
 use serde_json::json;
 
 use super::details_row::ErasedRow;
+use super::erased_numbers;
 use crate::database::spare::Erasure;
 use crate::database::{Result, Session};
 
-/// Entries of the audit log have been `added` from a copy in which some erasures are `scrubbed`. All others must go through them.
+/// Entries of the audit log with those phone `numbers` have been `added` from a copy in which some erasures are `scrubbed`. All others must go through them.
 /// Those need not, and would take the details of a customer who has come back since.
 pub async fn note_entries(
     session: &mut Session,
     scrubbed: HashSet<Erasure>,
     added: RangeInclusive<u64>,
+    numbers: BTreeSet<String>,
 ) -> Result<()> {
     lock(session).await?;
     let (before, last) = (added.start() - 1, added.end());
     let sql = "SELECT customer, ledger FROM erasures UNION SELECT customer, ledger FROM finished_erasures";
     let posted = HashSet::from_iter(session.query(sql, vec![]).await?);
     let sql = format!(
-        "INSERT INTO erasures SELECT customer, ledger, '', {before}, {last}, '' FROM given WHERE true
-         ON CONFLICT (customer, ledger) DO UPDATE SET last_entry = {last}"
+        "INSERT INTO erasures SELECT customer, ledger, phones, {before}, {last}, '' FROM given WHERE true
+         ON CONFLICT (customer, ledger) DO UPDATE SET last_entry = {last}, phones = trim(erasures.phones || ' ' || excluded.phones)"
     );
-    let missed = Vec::from_iter(posted.difference(&scrubbed));
+    let mut missed = Vec::new();
+    for Erasure { customer, ledger } in posted.difference(&scrubbed) {
+        let phones = erased_numbers::among(session, customer, &numbers).await?;
+        missed.push(json!({ "customer": customer, "ledger": ledger, "phones": phones }));
+    }
     session.execute_given("erasures", &missed, &sql).await?;
 
     let bounded = HashSet::from_iter(

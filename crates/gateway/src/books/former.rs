@@ -1,7 +1,9 @@
 //! What the books said before they were rebuilt. It waits in `former_rows` until the rebuild has ended.
 
+use std::collections::HashSet;
 use std::ops::RangeInclusive;
 
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use trellis_books::records::{Received, Review, Reviewed, Setting, TreasuryOrder};
 use trellis_books::rows::{
@@ -11,6 +13,7 @@ use trellis_books::rows::{
 use trellis_books::{Table, Tables};
 
 use super::Books;
+use super::review_ids::ReviewIds;
 use super::tables::{ROWS_IN_A_STATEMENT, Stored, decode, on_each_table};
 use crate::database::{Result, Session};
 
@@ -27,6 +30,16 @@ pub struct Lost {
     pub lines: Vec<Value>,
     /// Ledgers that a gateway answered from and never saved, so that no line can tell of them.
     pub unsaved: Option<RangeInclusive<u64>>,
+}
+
+/// Where the network's chain has left the one that the books followed.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Fork {
+    /// The last ledger that both have.
+    pub kept: u64,
+    /// The last one of the new chain that has accepted an append of the lost ledgers again, or else `kept`. Only what the
+    /// account's log has after this is newer than all that was lost.
+    pub repeated: u64,
 }
 
 /// Every table must say what an operator is told of a row that has changed.
@@ -67,14 +80,14 @@ listed! {
     Address, Balance, BaseSeen, ChunkSeen, Claimed, Deposits, PayoutPart, Received, Refused, TokenSpending, Transfer = |_| None;
 }
 
-/// Copies every row, and each entry that no answer tells of. `fork` is the last ledger that the network has kept of these books.
-pub async fn keep(session: &mut Session, fork: u64) -> Result<()> {
+/// Copies every row, and each entry that no answer tells of.
+pub async fn keep(session: &mut Session, fork: Fork) -> Result<()> {
     fn rows_of<R: Stored>(_: &Table<R>) -> String {
         format!("'{0}', id, body FROM {0} WHERE true", R::TABLE)
     }
     let object = session.either("json_build_object", "json_object");
     let mut sources = vec![
-        format!("'rebuilding', '', '{fork}' WHERE true"),
+        format!("'rebuilding', '', '{}' WHERE true", json!(fork)),
         format!(
             "'posted_entries', {ENTRY_ID}, CAST({object}({ENTRY_FIELDS}) AS TEXT) FROM posted_entries WHERE payment IS NULL"
         ),
@@ -95,10 +108,14 @@ impl Books {
     }
 
     /// The `fork` that was given to `keep`. Without one, no ledger counts as newer than the former rows.
-    pub(crate) async fn fork(&self) -> Result<u64> {
+    pub(crate) async fn fork(&self) -> Result<Fork> {
         let sql = "SELECT body FROM former_rows WHERE source = 'rebuilding'";
         let row: Option<(String,)> = self.database.read().await?.first(sql, vec![]).await?;
-        Ok(row.and_then(|(it,)| it.parse().ok()).unwrap_or(u64::MAX))
+        let fork = row.and_then(|(it,)| serde_json::from_str(&it).ok());
+        Ok(fork.unwrap_or(Fork {
+            kept: u64::MAX,
+            repeated: u64::MAX,
+        }))
     }
 
     /// The last ledger that any gateway on this database has answered from.
@@ -150,6 +167,17 @@ impl Books {
         rows.into_iter().map(read).collect()
     }
 
+    /// The customers with an erasure after that `ledger`, on either chain.
+    pub(crate) async fn erased_after(&self, ledger: u64) -> Result<HashSet<String>> {
+        let sql = "SELECT customer FROM erasures WHERE ledger > $1 UNION SELECT customer FROM finished_erasures WHERE ledger > $1";
+        let (mut session, after) = (
+            self.database.snapshot().await?,
+            ledger.min(i64::MAX.unsigned_abs()),
+        );
+        let erased: Vec<(String,)> = session.query(sql, vec![after.into()]).await?;
+        Ok(erased.into_iter().map(|it| it.0).collect())
+    }
+
     /// See `ReviewIds`. It counts for the gateways that start afterward.
     pub(crate) async fn note_lost_reviews(&self) -> Result<()> {
         let mut lost = self.changed_rows::<Review>().await?;
@@ -167,7 +195,14 @@ impl Books {
             let rows = Vec::from_iter(part.iter().map(row));
             session.upsert("former_rows", &rows, again).await?;
         }
-        session.commit().await
+        session.commit().await?;
+        self.spare_lost_reviews().await
+    }
+
+    pub(super) async fn spare_lost_reviews(&self) -> Result<()> {
+        let spare = self.database.spare();
+        let ids = ReviewIds::read(&mut self.database.even_if_behind().read().await?, spare).await?;
+        ids.keep_in(spare).await
     }
 
     pub(crate) async fn end_rebuild(&self) -> Result<()> {

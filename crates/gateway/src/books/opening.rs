@@ -11,6 +11,7 @@ use super::Books;
 use super::admission::admit;
 use super::audit_chain::Chain;
 use super::audit_log::AuditLog;
+use super::checksum::Checksum;
 use super::details::Details;
 use super::loading::read_head;
 use super::looking::Lookups;
@@ -116,6 +117,7 @@ impl Books {
             putting_back: putting_back.clone(),
             database: database.clone(),
             firm: firm.clone(),
+            keys: keys.clone(),
             working: working.clone(),
             progress: progress.clone(),
         };
@@ -131,7 +133,7 @@ impl Books {
             genesis,
             network: owner.network,
             unkept: Unkept::read(&mut session).await?,
-            review_ids: ReviewIds::read(&mut session).await?,
+            review_ids: ReviewIds::read(&mut session, database.spare()).await?,
             proven: Proven::new(trust, rulebook),
             progress,
             sieve: Default::default(),
@@ -187,6 +189,7 @@ pub(super) async fn found(
     });
     session.insert("network", &[network]).await?;
     save_assets(session, &rulebook).await?;
+    Checksum(keys).write(session, head, 0).await?;
     let head = json!({ "id": 0, "ledger": head.last.sequence, "body": encode(head) });
     session.insert("posted_head", &[head]).await
 }

@@ -9,10 +9,12 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use serde_json::json;
+use trellis_books::DAY_MS;
 
 use super::audit_chain::Chain;
-use super::spared::{self, Spared};
-use super::{details, erasure_rows};
+use super::spared::{self, Miss, Spared, UsedRation};
+use super::{details, erased_numbers, erasure_rows};
+use crate::clock::now_ms;
 use crate::database::spare::{Batch, Mark, fit_in_memory};
 use crate::database::{Database, DatabaseError, Key, Result, Session};
 
@@ -120,6 +122,7 @@ impl PuttingBack {
     async fn write(&self, session: &mut Session, items: Vec<Spared>) -> Result<()> {
         let (mut rows, mut erased, mut payees) = (Vec::new(), Vec::new(), Vec::new());
         let (mut offers, mut entries, mut replays) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut misses, mut rations) = (Vec::new(), Vec::new());
         for item in items {
             match item {
                 Spared::Details(it) => rows.push(it),
@@ -128,6 +131,8 @@ impl PuttingBack {
                 Spared::Offers(it) => offers.push(it),
                 Spared::Audit(it) => entries.push(it),
                 Spared::Replay(it) => replays.push(it),
+                Spared::Miss(it) => misses.push(it),
+                Spared::Ration(it) => rations.push(it),
                 Spared::Sender(it) => {
                     let later = "ON CONFLICT (id) DO UPDATE SET seen_ms = excluded.seen_ms";
                     session.upsert("webhook_senders", &[it], later).await?
@@ -141,10 +146,27 @@ impl PuttingBack {
         session
             .upsert("owed_replays", &replays, UNLESS_THERE)
             .await?;
+        count_again(session, misses, &rations).await?;
+        let numbers = erased_numbers::numbers_in(&entries);
         if let Some(added) = self.chain.put_back(session, entries).await? {
             let scrubbed = self.database.spare().scrubbed().await;
-            erasure_rows::note_entries(session, scrubbed.unwrap_or_default(), added).await?;
+            erasure_rows::note_entries(session, scrubbed.unwrap_or_default(), added, numbers)
+                .await?;
         }
         Ok(())
     }
+}
+
+/// What partners have used of their allowances.
+async fn count_again(
+    session: &mut Session,
+    mut misses: Vec<Miss>,
+    rations: &[UsedRation],
+) -> Result<()> {
+    misses.retain(|it| it.asked_ms.saturating_add(DAY_MS) > now_ms());
+    session.upsert("inquiries", &misses, UNLESS_THERE).await?;
+    let sql = "INSERT INTO rations (firm, what, day, sender, used)
+        SELECT firm, what, day, sender, MAX(used) FROM given WHERE true GROUP BY 1, 2, 3, 4 ORDER BY 1, 2, 3, 4
+        ON CONFLICT (firm, what, day, sender) DO UPDATE SET used = excluded.used WHERE rations.used < excluded.used";
+    session.execute_given("rations", rations, sql).await
 }

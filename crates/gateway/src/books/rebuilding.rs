@@ -8,7 +8,7 @@ use super::admission::salvage;
 use super::opening::found;
 use super::saving::lock_head;
 use super::tables::{self, decode};
-use super::{Books, Opening, Trust};
+use super::{Books, Fork, Opening, Trust};
 use crate::database::{Result, Session};
 
 impl Books {
@@ -19,7 +19,7 @@ impl Books {
     }
 
     /// Forgets all that follows from ledgers. Personal details, the audit log and history from before the base stay.
-    pub(crate) async fn start_over(&self, opening: &Opening, fork: Option<u64>) -> Result<()> {
+    pub(crate) async fn start_over(&self, opening: &Opening, fork: Option<Fork>) -> Result<()> {
         let mut session = self.database.transaction().await?.without_haste().await?;
         if self.database.is_salvage() {
             salvage(&self.database, &mut session).await?;
@@ -34,7 +34,11 @@ impl Books {
         };
         if let Some(fork) = fork {
             super::former::keep(&mut session, fork).await?;
+            if fork.kept > 0 {
+                super::erasures::date_all_details_by(&mut session, fork.repeated).await?;
+            }
         }
+        super::webhooks::keep_replays(&mut session).await?;
         for sql in [
             format!(
                 "DELETE FROM posted_entries WHERE ledger >= {base_ledger} AND (ledger > {base_ledger} OR kind = 'suspense')"

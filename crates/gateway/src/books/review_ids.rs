@@ -2,25 +2,39 @@
 //!
 //! In the books, a credit's review is named by its ledger's number and its place there. After a restart of the network that gave
 //! that ledger up, another credit can get the same name. Verdicts in the log use these names, so they cannot change. A rebuild
-//! therefore notes the lost ones, and the API adds a suffix to each from then on.
+//! therefore notes the lost ones, and the API adds a suffix to each from then on. The spare copy keeps that note too,
+//! since no ledger can bring it back.
 
 use std::collections::HashMap;
 
 use trellis_books::Text;
 
+use crate::database::spare::Spare;
 use crate::database::{Result, Session};
 
 /// No name has it.
 const SEPARATOR: char = '~';
+const NOTE: &str = "lost review";
 
 /// The suffix for each lost name, which is when the lost review was opened.
-pub struct ReviewIds(HashMap<String, String>);
+pub struct ReviewIds(HashMap<String, i64>);
 
 impl ReviewIds {
-    pub async fn read(session: &mut Session) -> Result<ReviewIds> {
-        let sql = "SELECT id, body FROM former_rows WHERE source = 'lost_reviews'";
-        let rows: Vec<(String, String)> = session.query(sql, vec![]).await?;
-        Ok(ReviewIds(rows.into_iter().collect()))
+    pub async fn read(session: &mut Session, spare: &Spare) -> Result<ReviewIds> {
+        let sql = "SELECT id, CAST(body AS BIGINT) FROM former_rows WHERE source = 'lost_reviews'";
+        let mut lost = spare.notes(NOTE).await;
+        for (name, opened_ms) in session.query::<(String, i64)>(sql, vec![]).await? {
+            let latest = lost.entry(name).or_default();
+            *latest = opened_ms.max(*latest);
+        }
+        Ok(ReviewIds(lost))
+    }
+
+    pub async fn keep_in(&self, spare: &Spare) -> Result<()> {
+        match self.0.is_empty() {
+            true => Ok(()),
+            false => spare.note(NOTE, &self.0).await,
+        }
     }
 
     pub fn id_of(&self, name: &str) -> String {

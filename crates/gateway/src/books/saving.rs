@@ -10,12 +10,14 @@ use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::{Instant, sleep};
 use trellis_books::rows::Head;
 
+use super::checksum::Checksum;
 use super::memory::Progress;
 use super::putting_back::PuttingBack;
 use super::tables::{decode, encode};
 use super::working::{Unsaved, WorkingSet};
 use super::{erasures, history, lost_tenure, tables};
 use crate::database::{Database, DatabaseError, Result, Session, tallies};
+use crate::keys::Keys;
 
 /// A transaction takes no more ledgers once it has this many rows, which is about half a second's work.
 const MOST_ROWS: usize = 50_000;
@@ -27,6 +29,7 @@ pub struct Saver {
     pub database: Database,
     pub putting_back: PuttingBack,
     pub firm: String,
+    pub keys: Arc<Keys>,
     pub working: Arc<WorkingSet>,
     pub progress: Arc<Progress>,
 }
@@ -72,10 +75,19 @@ impl Saver {
             return Ok(None);
         };
         let Some(unsaved) = block_in_place(|| ledgers.into_iter().reduce(Unsaved::then)) else {
+            // A twin has saved them, but only this transaction has what was put back.
+            session.commit().await?;
             return Ok(Some((step, head.into())));
         };
         let (saved, unsaved) = ((unsaved.step, unsaved.head.clone()), Arc::new(unsaved));
         self.write(&mut session, &unsaved).await?;
+        Checksum(&self.keys)
+            .follow(
+                &mut session,
+                [&head, &unsaved.head],
+                &unsaved.changes.balances,
+            )
+            .await?;
         spawn_blocking(move || drop(unsaved));
         if !self.database.is_postgres()
             || step / STEPS_IN_A_GATHERING != saved.0 / STEPS_IN_A_GATHERING

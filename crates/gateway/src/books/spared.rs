@@ -6,6 +6,7 @@ use trellis_ledger::Hash;
 
 use super::details_row::{DetailsRow, ErasedRow};
 use crate::database::Cell;
+use crate::database::spare::Item;
 use crate::model::AuditEntry;
 
 /// A batch is an array of these in JSON. That is a stored format.
@@ -20,6 +21,55 @@ pub enum Spared {
     Audit(AuditEntry),
     Replay(Replay),
     Sender(WebhookSender),
+    Miss(Miss),
+    Ration(UsedRation),
+}
+
+impl Item for Spared {
+    fn row_id(&self) -> Option<String> {
+        match self {
+            Spared::Details(it) => Some(it.id.to_string()),
+            // These sort in their order, and before all details.
+            Spared::Audit(it) => Some(format!("+{:020}", it.sequence)),
+            // No command writes the others.
+            _ => None,
+        }
+    }
+}
+
+/// A row of `inquiries`, about somebody who is no customer.
+#[derive(Serialize, Deserialize)]
+pub struct Miss {
+    firm: String,
+    /// Only the count matters, so this stands in for a number that would have to be erased.
+    payee: String,
+    pub asked_ms: u64,
+    paid: u8,
+    is_payout: u8,
+    sender: Option<String>,
+}
+
+impl Miss {
+    pub fn new(firm: &str, sender: Option<String>, is_payout: bool, asked_ms: u64) -> Miss {
+        Miss {
+            firm: firm.into(),
+            payee: format!("(lost {})", Id(rand::random())),
+            asked_ms,
+            paid: 0,
+            is_payout: is_payout.into(),
+            sender,
+        }
+    }
+}
+
+/// A row of `rations`.
+#[derive(Serialize, Deserialize, sqlx::FromRow)]
+pub struct UsedRation {
+    firm: String,
+    what: String,
+    day: i64,
+    sender: String,
+    used: i64,
 }
 
 /// What a payee's firm has added to the details with that `id`.

@@ -129,6 +129,23 @@ pub async fn find<R: Stored>(session: &mut Session, keys: &[R::Key]) -> Result<V
     Ok(found)
 }
 
+/// The rows that follow the id `after`, which it moves on. Begin with an empty one.
+pub async fn next_page<R: Stored>(
+    session: &mut Session,
+    after: &mut String,
+) -> Result<Option<Vec<R>>> {
+    let sql = format!(
+        "SELECT id, body FROM {} WHERE id > $1 ORDER BY id LIMIT {ROWS_IN_A_STATEMENT}",
+        R::TABLE
+    );
+    let page: Vec<(String, String)> = session.query(&sql, vec![after.as_str().into()]).await?;
+    let Some((last, _)) = page.last() else {
+        return Ok(None);
+    };
+    after.clone_from(last);
+    Result::from_iter(page.iter().map(|it| decode(&it.1))).map(Some)
+}
+
 pub async fn setting(session: &mut Session, name: SettingName) -> Result<Option<Setting>> {
     let found = find::<InForce>(session, &[name]).await?.pop();
     Ok(found.map(|it| it.setting))

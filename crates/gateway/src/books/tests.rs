@@ -158,6 +158,7 @@ impl Stage {
         self.model.catch_up(&self.net).unwrap();
         let (Rows { head, tables }, history) = (&self.model.books, &self.model.history);
         assert_eq!(self.books.head().await?, *head);
+        assert!(!self.books.has_forged_balances().await?);
         let session = &mut self.books.database.read().await?;
         for (sql, expected) in [
             (
@@ -482,7 +483,10 @@ async fn books_on_a_chain_that_was_given_up_stop_and_list_what_is_lost_once_rebu
 
 async fn start_over(books: &Books) {
     let opening = books.opening_of(&books.head().await.unwrap());
-    books.start_over(&opening, Some(0)).await.unwrap();
+    books
+        .start_over(&opening, Some(Fork::default()))
+        .await
+        .unwrap();
 }
 
 /// In tests the working set evicts rows whenever it may.
@@ -551,6 +555,52 @@ async fn a_reader_of_phone_numbers_learns_of_unsaved_customers_and_of_lost_detai
         post_all(&it.books, &it.net).await;
         assert_eq!(read(&it.books).await, (Some(text("bob")), is_in_doubt));
     }
+}
+
+/// Bug 1333.
+async fn an_erasure_that_a_rebuild_posts_covers_details_of_the_lost_ledgers(mut it: Stage) {
+    let (ann, kept) = (text("ann"), it.net.state.tip().sequence);
+    it.change(Change::Erasure(ann.clone())).await;
+    let lost = it
+        .books
+        .keep_of_both(&ann, None, Hash::default(), "Ann".into(), 1_000);
+    let (lost, opening) = (
+        lost.await.unwrap(),
+        it.books.opening_of(&it.model.books.head),
+    );
+    it.books
+        .start_over(
+            &opening,
+            Some(Fork {
+                kept,
+                repeated: kept,
+            }),
+        )
+        .await
+        .unwrap();
+    catch_up(&it.books, &it.net).await;
+    assert!(it.books.details(lost).await.unwrap().is_erased());
+}
+
+/// Bug 1320.
+async fn a_number_of_an_earlier_release_is_as_new_as_the_event_after_it(mut it: Stage) {
+    let undated = r#"{"phone":"+15550100"}"#.into();
+    let details = it.books.keep_details(&text("ann"), undated).await.ok();
+    let profile = Profile {
+        details,
+        ..NORTH.profile("ann")
+    };
+    it.change(profile.clone().into()).await;
+    let mut times_ms = Vec::new();
+    for amount in [1, 2] {
+        it.accept(&[it.net.deposit(&[profile.address], usd(amount))])
+            .await;
+        times_ms.push(it.net.now_ms());
+    }
+    assert_eq!(
+        it.books.contact_since_ms(&profile).await.unwrap(),
+        times_ms[0]
+    );
 }
 
 /// In tests a block has two addresses, so four of these five come from blocks, and their own rows are not read.
@@ -637,6 +687,8 @@ on_both_databases!(
     books_on_a_chain_that_was_given_up_stop_and_list_what_is_lost_once_rebuilt,
     ledgers_that_wait_to_be_saved_are_decided_from_and_saved_as_one,
     a_reader_of_phone_numbers_learns_of_unsaved_customers_and_of_lost_details,
+    a_number_of_an_earlier_release_is_as_new_as_the_event_after_it,
+    an_erasure_that_a_rebuild_posts_covers_details_of_the_lost_ledgers,
     a_start_learns_addresses_from_their_blocks,
     a_phone_number_that_was_just_read_follows_the_next_ledger,
     the_books_of_another_account_do_not_open

@@ -2,16 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trellis_books::rows::{Event, Events, Head, Stage};
+use trellis_books::records::{Setting, SettingName};
+use trellis_books::rows::{Customer, Event, Events, Head, Stage};
 use trellis_ledger::AssetId;
 
+use super::details::LOST_CUSTOMER;
 use super::loading::read_head;
-use super::tables::decode;
+use super::tables::{decode, next_page, setting};
 use crate::database::schema::lacks;
 use crate::database::{Cell, Result, Session};
 
 /// History from before an upgrade to accounts implies nothing.
 const POSTED: &str = "posted_entries WHERE ledger > (SELECT MIN(ledger) FROM posted_events)";
+/// A payment to its own payer counts toward no limit.
+const PAYS_ANOTHER: &str = "kind IN ('payment', 'remittance_sent') AND NOT EXISTS (SELECT 1 FROM posted_entries AS credit
+    WHERE credit.customer = posted_entries.customer AND credit.ledger = posted_entries.ledger AND credit.kind LIKE '%received')";
 
 pub async fn check(session: &mut Session) -> Result<()> {
     // A dump loads its tables by their names, and this is the last that always has a row.
@@ -25,6 +30,10 @@ pub async fn check(session: &mut Session) -> Result<()> {
         ("posted_payouts", "posted_payout_parts"),
         ("posted_answers", "posted_refusals"),
         ("posted_answers", &format!("{POSTED} AND kind = 'payment'")),
+        (
+            "posted_token_spending",
+            &format!("{POSTED} AND {PAYS_ANOTHER}"),
+        ),
         (
             "posted_received",
             &format!("{POSTED} AND kind = 'remittance_received'"),
@@ -53,12 +62,48 @@ pub async fn check(session: &mut Session) -> Result<()> {
         check_totals(session, &head).await?;
     }
     needed.extend(implied_by_events(session).await?);
+    if !session.has_rows("personal_details").await? && names_details(session).await? {
+        needed.push("personal_details");
+    }
+    // This sign can mislead, so it is not used on an SQLite file, which nothing loads table by table.
+    if session.either(true, false) && has_served_under_rules(session).await? {
+        needed.push("audit");
+    }
     for table in needed {
         if !session.has_rows(table).await? {
             return lacks(format!("the table {table} is empty"));
         }
     }
     Ok(())
+}
+
+/// Whether any customer's profile has details that the books do not know to be lost.
+async fn names_details(session: &mut Session) -> Result<bool> {
+    let mut after = String::new();
+    while let Some(page) = next_page::<Customer>(session, &mut after).await? {
+        let named = Vec::from_iter(
+            page.iter()
+                .filter_map(|it| it.profile.details.and(Some(&it.profile.id))),
+        );
+        if session
+            .select::<()>(LOST_CUSTOMER, named.clone())
+            .await?
+            .len()
+            < named.len()
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// A gateway with rules puts its start in the audit log, and only a gateway moves the cursor.
+async fn has_served_under_rules(session: &mut Session) -> Result<bool> {
+    let policy = setting(session, SettingName::Policy).await?;
+    Ok(
+        matches!(policy, Some(Setting::Policy(it)) if it.rules.is_some())
+            && session.has_rows("webhook_cursor WHERE ledger > 0").await?,
+    )
 }
 
 /// Nearly every decision has an event, and so those tell of the tables that nothing else implies. This reads them all.

@@ -27,6 +27,10 @@ const TABLES: &[(i64, &str)] = &[
         1120,
         "spare_receipts spare_marks spares moved_entries owed_replays erasure_bounds erasure_times released_numbers",
     ),
+    (
+        1140,
+        "unspared unchecked_customers erased_numbers balance_checksum",
+    ),
 ];
 /// SQLite has these in files of their own.
 const BESIDE_SQLITE: [&str; 2] = ["promise", "owed_blocks"];

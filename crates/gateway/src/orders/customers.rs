@@ -128,6 +128,16 @@ impl Orders {
             .row
             .as_ref()
             .map_or_else(|| self.new_profile(id), |row| Ok(row.profile.clone()))?;
+        if let Some(former) = known
+            .contact
+            .phone
+            .as_ref()
+            .filter(|_| known.contact.phone != new.phone)
+        {
+            self.books
+                .keep_former_number(id, former, known.ledger)
+                .await?;
+        }
         if *new != known.contact {
             profile.details = match *new == Contact::default() {
                 true => None,

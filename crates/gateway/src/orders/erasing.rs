@@ -8,7 +8,7 @@ use trellis_books::{Change, Credential, Decision, Request};
 use super::{Orders, PATIENCE, unrecorded};
 use crate::error::{ErrorCode, Reply};
 use crate::intake::grounds;
-use crate::model::{check_id, id_or_phone};
+use crate::model::{CustomerDetails, check_id, id_or_phone};
 
 const POLL: Duration = Duration::from_millis(100);
 
@@ -16,6 +16,7 @@ impl Orders {
     /// Returns once nothing is left of them. A request that finds an erasure under way only waits for that.
     pub async fn erase(&self, token: &Credential, id: &str) -> Reply<()> {
         check_id(id)?;
+        self.revive(token, id).await?;
         let (since, row) = self.books.existing_customer(id).await?;
         let id = id_or_phone(id)?;
         if row.profile.details.is_some() || !self.books.is_being_erased(&id).await? {
@@ -38,5 +39,22 @@ impl Orders {
             sleep(POLL).await;
         }
         Ok(())
+    }
+
+    /// A customer's details can outlast its creation, if a restart of the network gives that up. Only a customer can be erased, so
+    /// it is created again, closed to remittances.
+    async fn revive(&self, token: &Credential, id: &str) -> Reply<()> {
+        match self.books.existing_customer(id).await {
+            Err(error)
+                if error.code == ErrorCode::NotFound && self.books.has_traces_of(id).await? =>
+            {
+                let closed = CustomerDetails {
+                    accepts_remittances: Some(false),
+                    ..CustomerDetails::default()
+                };
+                self.put_customer(token, id, &closed, false).await.map(drop)
+            }
+            found => found.map(drop),
+        }
     }
 }

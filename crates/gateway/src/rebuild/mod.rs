@@ -1,6 +1,8 @@
 //! Rebuilds books whose last ledgers a restart of the network has given up.
 
+mod lost_refusals;
 mod plan;
+mod repeats;
 mod stops;
 
 use self::plan::Plan;

@@ -1,17 +1,22 @@
 //! Decisions that kept money from moving, and were given up with their ledgers. Without them a gateway would pay by itself, before
-//! anyone had read what was lost. So they are recorded again, and so are changes of names and phone numbers.
+//! anyone had read what was lost. So they are recorded again, and so are erasures and changes of names and phone numbers.
+
+use std::collections::HashSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 use trellis_books::records::{
-    Controls, PauseCause, PayoutAction, Profile, Review, ReviewState, Steering, TreasuryKind,
-    TreasuryOrder, TreasuryState,
+    Controls, PauseCause, PayoutAction, Profile, Reason, Review, ReviewState, Setting, Steering,
+    TreasuryKind, TreasuryOrder, TreasuryState,
 };
-use trellis_books::rows::{Customer, Payout, PayoutStatus};
+use trellis_books::rows::{Customer, InForce, Payout, PayoutStatus};
 use trellis_books::{Authority, Change, Request};
 
+use super::lost_refusals;
 use crate::SetupError;
+use crate::books::Fork;
 use crate::books::tables::Stored;
+use crate::error::Reply;
 use crate::giving_up::PATIENCE;
 use crate::intake::grounds;
 use crate::service::Engine;
@@ -20,31 +25,68 @@ const ASKED_AT_ONCE: usize = 1_000;
 
 pub async fn decide_again(engine: &Engine) -> Result<(), SetupError> {
     let fork = engine.books.fork().await?;
+    let erased = engine.books.erased_after(fork.kept).await?;
+    ask_for_each(engine, |rows| erase(rows, fork, &erased)).await?;
     ask_for_each(engine, |rows| describe(rows, fork)).await?;
     ask_for_each(engine, |rows| restrict(rows, fork)).await?;
+    ask_for_each(engine, |rows| set_again(rows, fork)).await?;
     ask_for_each(engine, stop_payout).await?;
     ask_for_each(engine, hold_back).await?;
-    ask_for_each(engine, end_order).await
+    ask_for_each(engine, end_order).await?;
+    ask_all(engine, lost_refusals::of_reviews(&engine.books).await).await?;
+    ask_all(engine, lost_refusals::of_redemptions(&engine.books).await).await
 }
 
-/// `decide` gets each row that has changed, as it was and as it is. A request that is overtaken has been decided anew meanwhile.
+/// `decide` gets each row that has changed, as it was and as it is.
 async fn ask_for_each<R: Stored>(
-    Engine { books, intake, .. }: &Engine,
+    engine: &Engine,
     decide: impl Fn((R, Option<R>)) -> Option<Request>,
 ) -> Result<(), SetupError> {
-    let stops = books.changed_rows().await?.into_iter().filter_map(decide);
-    let own = grounds(Authority::Gateway);
-    let asked = stream::iter(stops).map(|it| intake.ask(it, &own, Instant::now() + PATIENCE));
+    let stops = engine
+        .books
+        .changed_rows()
+        .await?
+        .into_iter()
+        .filter_map(decide);
+    ask_all(engine, Ok(stops.collect())).await
+}
+
+/// A request that is overtaken has been decided anew meanwhile.
+async fn ask_all(
+    Engine { intake, .. }: &Engine,
+    stops: Reply<Vec<Request>>,
+) -> Result<(), SetupError> {
+    let (own, unfinished) = (grounds(Authority::Gateway), |_| {
+        SetupError::RebuildUnfinished
+    });
+    let asked = stream::iter(stops.map_err(unfinished)?)
+        .map(|it| intake.ask(it, &own, Instant::now() + PATIENCE));
     let outcomes = asked
         .buffer_unordered(ASKED_AT_ONCE)
         .try_for_each(async |_| Ok(()));
-    outcomes.await.map_err(|_| SetupError::RebuildUnfinished)
+    outcomes.await.map_err(unfinished)
+}
+
+/// Or else the next restore would bring the details back. A customer who has been given new ones since keeps them.
+fn erase(
+    (former, present): (Customer, Option<Customer>),
+    fork: Fork,
+    erased: &HashSet<String>,
+) -> Option<Request> {
+    let since = present?.changed;
+    let Profile { id, details, .. } = former.profile;
+    (erased.contains(id.as_str()) && details.is_none() && since <= fork.repeated).then_some(
+        Request::Change {
+            change: Change::Erasure(id),
+            since,
+        },
+    )
 }
 
 /// The database has only a customer's last name and phone number, so its profile must name those. A customer whose creation was
 /// lost is created again if the firm had restricted it, or it would come back free. A profile from after the `fork` is newer than
 /// the lost one, so it keeps its name and number.
-fn describe((former, present): (Customer, Option<Customer>), fork: u64) -> Option<Request> {
+fn describe((former, present): (Customer, Option<Customer>), fork: Fork) -> Option<Request> {
     let Customer {
         profile, controls, ..
     } = former;
@@ -54,8 +96,8 @@ fn describe((former, present): (Customer, Option<Customer>), fork: u64) -> Optio
         let (change, since) = (profile.into(), 0);
         return is_restricted.then_some(Request::Change { change, since });
     };
-    let is_superseded = present.changed > fork;
-    if is_superseded && former.changed <= fork {
+    let is_superseded = present.changed > fork.repeated;
+    if is_superseded && former.changed <= fork.kept {
         return None;
     }
     let newest = if is_superseded {
@@ -76,10 +118,10 @@ fn describe((former, present): (Customer, Option<Customer>), fork: u64) -> Optio
 
 /// A block that was lifted in the lost ledgers stays, since its end would let payments go that nobody has looked at again.
 /// Controls from after the `fork` keep their limits. A lost block is added even to those, since their author may not have known of it.
-fn restrict((former, present): (Customer, Option<Customer>), fork: u64) -> Option<Request> {
+fn restrict((former, present): (Customer, Option<Customer>), fork: Fork) -> Option<Request> {
     let present = present?;
-    let is_superseded = present.controls_changed > fork;
-    if is_superseded && former.controls_changed <= fork {
+    let is_superseded = present.controls_changed > fork.repeated;
+    if is_superseded && former.controls_changed <= fork.kept {
         return None;
     }
     let newest = if is_superseded { &present } else { &former };
@@ -91,6 +133,26 @@ fn restrict((former, present): (Customer, Option<Customer>), fork: u64) -> Optio
         since: present.controls_changed,
         change: Change::Controls(controls),
     })
+}
+
+/// Of a lost policy, only what it took away or changed counts. Its new tokens and partners come when a gateway records its file
+/// again, which first stops the work of any former token of that name.
+fn set_again((former, present): (InForce, Option<InForce>), fork: Fork) -> Option<Request> {
+    let since = present.as_ref().map_or(0, |it| it.changed);
+    let setting = match (former.setting, present.map(|it| it.setting)) {
+        (Setting::Policy(mut lost), Some(Setting::Policy(mut kept))) => {
+            (lost.tokens)
+                .retain(|name, it| kept.tokens.get(name).is_some_and(|old| old.hash == it.hash));
+            kept.partners.retain(|it| lost.partners.contains(it));
+            (kept.tokens, kept.rules) = (lost.tokens, lost.rules);
+            Setting::Policy(kept)
+        }
+        (lost @ Setting::Rate { .. }, _) | (lost @ Setting::KeyPrefix(_), None) => lost,
+        _ => return None,
+    };
+    let change = Change::Setting(setting);
+    (former.changed > fork.kept && since <= fork.repeated)
+        .then_some(Request::Change { change, since })
 }
 
 /// One that has only lost some payments is paused, since the firm may make those in another way.
@@ -118,22 +180,97 @@ fn hold_back((former, present): (Review, Option<Review>)) -> Option<Request> {
     (verdict.state != ReviewState::Allowed).then_some(Request::Verdict(verdict))
 }
 
-/// Only the ends that moved nothing on the ledger. An issuer has paid a completed redemption through its bank.
+/// The ends that moved nothing on the ledger hold again. An issuer has paid a completed redemption through its bank.
+///
+/// The firm's own redemption fails if it has lost its payment or its failure. Its issuer would take a new payment for a new order.
 fn end_order((former, present): (TreasuryOrder, Option<TreasuryOrder>)) -> Option<Request> {
-    use TreasuryState::{AwaitingIssuer, Cancelled, Completed, Placed, Rejected};
+    use TreasuryKind::{Funding, Redemption};
+    use TreasuryState::{AwaitingIssuer, Cancelled, Completed, Failed, Placed, Rejected};
     let present = present.filter(|it| matches!(it.state, Placed | AwaitingIssuer))?;
-    let still_holds = matches!(
-        (&former.key, former.kind, &former.state),
-        (Some(_), _, Cancelled)
-            | (None, TreasuryKind::Redemption, Completed)
-            | (None, TreasuryKind::Funding, Rejected)
-    );
-    let ended = TreasuryOrder {
-        remark: former.remark,
-        ..present.then(former.state)
+    let ended = match (&former.key, former.kind, &former.state) {
+        (Some(_), _, Cancelled) | (None, Redemption, Completed) | (None, Funding, Rejected) => {
+            TreasuryOrder {
+                remark: former.remark,
+                ..present.then(former.state)
+            }
+        }
+        (Some(_), Redemption, AwaitingIssuer | Completed | Rejected | Failed)
+            if present.state == Placed =>
+        {
+            TreasuryOrder {
+                problem: former.problem.or(Some(Reason::Declined)),
+                ..present.then(Failed)
+            }
+        }
+        _ => return None,
     };
-    still_holds.then(|| Request::Treasury {
+    Some(Request::Treasury {
         order: ended.into(),
         by: None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_books::records::Key;
+    use trellis_books::{Id, Money, Text};
+
+    use super::*;
+
+    /// Bug 1329.
+    #[test]
+    fn a_redemption_that_had_been_paid_or_had_failed_does_not_pay_by_itself() {
+        use TreasuryState::{AwaitingIssuer, Completed, Failed, Placed};
+        let (id, text) = (Id([1; 16]), || Text::new("any").unwrap());
+        let placed = TreasuryOrder {
+            id,
+            version: 0,
+            kind: TreasuryKind::Redemption,
+            key: Some(Key {
+                id,
+                text: text(),
+                request: Default::default(),
+                token: text(),
+            }),
+            partner: text(),
+            customer: text(),
+            money: Money {
+                asset: 0,
+                amount: 1,
+            },
+            bank_reference: text(),
+            created_ms: 0,
+            state: Placed,
+            link: None,
+            payment: None,
+            remark: None,
+            problem: None,
+        };
+        for lost in [AwaitingIssuer, Completed, Failed] {
+            let asked = end_order((placed.then(lost), Some(placed.clone())));
+            assert!(
+                matches!(asked, Some(Request::Treasury { order, .. }) if order.state == Failed)
+            );
+        }
+    }
+
+    /// Bug 1330.
+    #[test]
+    fn a_lost_rate_holds_again_unless_the_new_chain_has_a_newer_one() {
+        let rate = |changed| InForce {
+            setting: Setting::Rate {
+                buys: 0,
+                sells: 1,
+                rate: changed,
+                fee: 0,
+            },
+            changed,
+        };
+        let fork = Fork {
+            kept: 10,
+            repeated: 11,
+        };
+        let holds_again = |present| set_again((rate(20), Some(rate(present))), fork).is_some();
+        assert_eq!([5, 11, 12].map(holds_again), [true, true, false]);
+    }
 }

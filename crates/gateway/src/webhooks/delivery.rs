@@ -55,30 +55,27 @@ impl Webhooks {
 /// So that books which are rebuilt do not send all of history again.
 pub async fn record_deliveries(books: Arc<Books>, intake: Intake) -> Infallible {
     // The first mark does not wait, since it also tells restored twins that the firm has a webhook.
-    let mut is_first = loop {
-        match books.has_delivery_mark().await {
-            Ok(has_one) => break !has_one,
-            Err(_) => sleep(RECHECK).await,
+    while !books.has_delivery_mark().await.unwrap_or(false) {
+        if books.skip_quiet_ledgers().await.is_ok() {
+            record_mark(&books, &intake).await;
         }
-    };
+        sleep(RECHECK).await;
+    }
     loop {
-        if !std::mem::take(&mut is_first) {
-            sleep(MARK_EVERY).await;
-        }
-        // If this fails, so do payments, and those say why. The next mark makes up for it.
-        if let Ok(Some(mark)) = books.next_delivery_mark().await {
-            let request = Request::Change {
-                change: Change::Setting(Setting::Delivered(mark)),
-                since: books.postings().borrow().last.sequence,
-            };
-            let _ = intake
-                .ask(
-                    request,
-                    &grounds(Authority::Gateway),
-                    Instant::now() + REPLY_TIME,
-                )
-                .await;
-        }
+        sleep(MARK_EVERY).await;
+        record_mark(&books, &intake).await;
+    }
+}
+
+/// If this fails, so do payments, and those say why. The next mark makes up for it.
+async fn record_mark(books: &Books, intake: &Intake) {
+    if let Ok(Some(mark)) = books.next_delivery_mark().await {
+        let request = Request::Change {
+            change: Change::Setting(Setting::Delivered(mark)),
+            since: books.postings().borrow().last.sequence,
+        };
+        let (own, deadline) = (grounds(Authority::Gateway), Instant::now() + REPLY_TIME);
+        let _ = intake.ask(request, &own, deadline).await;
     }
 }
 

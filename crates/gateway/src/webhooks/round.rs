@@ -179,11 +179,11 @@ impl Courier {
         Ok(true)
     }
 
-    /// Sends the `early` events of a run, each of which comes with its transfer, once their details have come.
+    /// Sends the `early` events of a run, each of which may come with its transfer, once their details have come.
     async fn follow_up(
         self: Arc<Self>,
         run: Run,
-        early: Vec<(Place, Hash)>,
+        early: Vec<(Place, Option<Hash>)>,
         happenings: Arc<Happenings>,
     ) -> database::Result<Vec<(Place, Fate)>> {
         let (places, transfers): (Vec<_>, Vec<_>) = early.into_iter().unzip();
@@ -192,7 +192,7 @@ impl Courier {
             sleep(DETAILS_PAUSE).await;
             if self
                 .books
-                .being_recalled(transfers.clone())
+                .being_recalled(transfers.iter().flatten().copied().collect())
                 .await?
                 .is_empty()
             {

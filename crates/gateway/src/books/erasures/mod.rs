@@ -8,6 +8,7 @@ mod open_deals;
 mod redaction;
 mod scrubbing;
 mod spares;
+mod tenures;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -22,10 +23,11 @@ use trellis_ledger::Hash;
 pub use self::deleting::{erase, note_earlier_erasures};
 pub use self::open_deals::follow_deals;
 use self::redaction::{Subject, review_of};
+use self::tenures::Tenures;
 use super::audit_chain::page_after;
 use super::customers::saved_contact;
 use super::loading::read_head;
-use super::{Books, erasure_rows, tables};
+use super::{Books, erased_numbers, erasure_rows, tables};
 use crate::database::spare::Spare;
 use crate::database::{Cell, Result, Session};
 
@@ -38,7 +40,7 @@ struct Unfinished {
     customer: String,
     #[sqlx(try_from = "Cell")]
     ledger: u64,
-    /// Those that it is known to have had, with spaces between.
+    /// Those that it is known to have had, as [`Tenures`] writes them.
     phones: String,
     /// One on each line.
     names: String,
@@ -69,19 +71,24 @@ pub async fn begin(session: &mut Session, erased: &[(Text, u64)]) -> Result<()> 
 /// For books that have been rebuilt. A restarted network uses the numbers of its lost ledgers again, perhaps for a new erasure.
 /// That must cover the details that were written in them. And nobody can erase a customer who existed only there.
 pub async fn forget_those_of_lost_ledgers(session: &mut Session, spare: &Spare) -> Result<()> {
-    spare
-        .forget_erasures_after(read_head(session).await?.last.sequence)
-        .await?;
-    let last = "(SELECT ledger FROM posted_head)";
+    let last = read_head(session).await?.last.sequence;
+    spare.forget_erasures_after(last).await?;
+    date_all_details_by(session, last).await?;
     // They count as erased, so that spare copies drop their details too.
     let gone = "FROM former_rows AS former WHERE source = 'posted_customers'
         AND NOT EXISTS (SELECT 1 FROM posted_customers AS present WHERE present.id = former.id)";
     let sql = format!(
         "DELETE FROM finished_erasures WHERE ledger > {last}; DELETE FROM erasure_bounds;
-         UPDATE personal_details SET ledger = {last} WHERE ledger > {last};
-         UPDATE erased_details SET ledger = {last} WHERE ledger > {last};
          DELETE FROM personal_details WHERE customer IN (SELECT id {gone});
          INSERT INTO finished_erasures SELECT id, 0 {gone} ON CONFLICT DO NOTHING"
+    );
+    session.script(&sql).await.map(drop)
+}
+
+/// For details of ledgers that were given up, so that any erasure after the ledger `last` covers them.
+pub async fn date_all_details_by(session: &mut Session, last: u64) -> Result<()> {
+    let sql = format!(
+        "UPDATE personal_details SET ledger = {last} WHERE ledger > {last}; UPDATE erased_details SET ledger = {last} WHERE ledger > {last}"
     );
     session.script(&sql).await.map(drop)
 }
@@ -92,6 +99,14 @@ impl Books {
         let mut session = self.database.read().await?;
         let found = session.first::<()>(sql, vec![customer.as_str().into()]);
         Ok(found.await?.is_some() || self.is_in_a_spare(&mut session, customer).await?)
+    }
+
+    /// For an id that no customer has: whether the books keep details under it, or did until a rebuild.
+    pub async fn has_traces_of(&self, id: &str) -> Result<bool> {
+        let sql = "SELECT 1 WHERE EXISTS (SELECT 1 FROM personal_details WHERE customer = $1)
+            OR EXISTS (SELECT 1 FROM finished_erasures WHERE customer = $1)";
+        let mut session = self.database.read().await?;
+        Ok(session.first::<()>(sql, vec![id.into()]).await?.is_some())
     }
 
     /// Call it before an erasure is recorded. Details that a spare copy has put back may be from ledgers that a restart of the
@@ -205,8 +220,10 @@ impl Unfinished {
             let sql = "UPDATE erasures SET phones = $3, done_entry = $4, names = $5 WHERE customer = $1 AND ledger = $2";
             return session.execute(sql, params).await;
         }
-        old_webhooks::redact(session, &self.customer, &self.phones).await?;
-        for phone in self.phones.split(' ') {
+        let phones = Tenures::read(&self.customer, &self.phones).all().join(" ");
+        erased_numbers::note(session, &self.customer, &phones).await?;
+        old_webhooks::redact(session, &self.customer, &phones).await?;
+        for phone in phones.split(' ') {
             let sql =
                 "DELETE FROM inquiries WHERE customer = $1 OR (customer IS NULL AND payee = $2)";
             let names = vec![self.customer.as_str().into(), phone.into()];

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use serde_json::Value;
 use trellis_books::Text;
 
-use crate::model::{AuditEntry, check_id, is_phone};
+use super::tenures::Tenures;
+use crate::model::{AuditEntry, CustomerDetails, check_id, is_phone};
 use crate::names::{names_agree, words};
 use crate::typed::{has_phone, readings};
 
@@ -31,11 +32,15 @@ pub struct Subject {
     firm: String,
     id: String,
     /// A number is given to a customer before any request names it by that, so going through the log in order finds them all.
-    phones: BTreeSet<String>,
+    tenures: Tenures,
+    /// Those of them that stand for this customer in the entry in hand.
+    phones: Vec<String>,
     /// Each as its words, with spaces between.
     names: BTreeSet<String>,
     /// Whether the entry in hand decides a review of this customer's.
     is_reviewed: bool,
+    /// Whether it sets this customer's name and number.
+    is_profile: bool,
 }
 
 /// The id of the review that an entry acts on.
@@ -44,37 +49,57 @@ pub fn review_of(entry: &AuditEntry) -> Option<Text> {
     Text::new(rest.split(['/', '?']).next()?).ok()
 }
 
+fn decoded(part: &str) -> String {
+    percent_encoding::percent_decode_str(part)
+        .decode_utf8_lossy()
+        .into_owned()
+}
+
+/// The customer whose name and number an entry sets.
+fn changed_by(entry: &AuditEntry) -> Option<String> {
+    Some(decoded(entry.action.strip_prefix("PUT /v1/customers/")?))
+        .filter(|it| check_id(it).is_ok())
+}
+
+/// Digits alone may be another customer's id.
+fn is_among(name: &str, phones: &[String]) -> bool {
+    check_id(name).is_err() && readings(name).iter().any(|it| phones.contains(it))
+}
+
 impl Subject {
     pub fn new(firm: &str, id: &str, phones: &str, names: &str) -> Subject {
         Subject {
             firm: firm.into(),
             id: id.into(),
-            phones: phones.split_whitespace().map(String::from).collect(),
+            tenures: Tenures::read(id, phones),
+            phones: Vec::new(),
             names: names.lines().map(|it| words(it).join(" ")).collect(),
             is_reviewed: false,
+            is_profile: false,
         }
     }
 
     pub fn phones_and_names(self) -> (String, String) {
-        (
-            Vec::from_iter(self.phones).join(" "),
-            Vec::from_iter(self.names).join("\n"),
-        )
+        (self.tenures.text(), Vec::from_iter(self.names).join("\n"))
     }
 
     /// `reviewed` is the customer whose review the entry acts on.
     pub fn redact(&mut self, entry: &mut AuditEntry, reviewed: Option<&str>) {
         self.is_reviewed = reviewed == Some(&self.id);
-        let mut path = Vec::from_iter(entry.action.split('/').map(String::from));
-        let decoded = |it: &str| {
-            percent_encoding::percent_decode_str(it)
-                .decode_utf8_lossy()
-                .into_owned()
+        self.is_profile = changed_by(entry).is_some_and(|it| it == self.id);
+        self.follow_numbers(entry);
+        let (own, all) = (self.tenures.own(), self.tenures.all());
+        // An old request can be sent again after its number has passed on.
+        self.phones = if own != all && self.has_words_of_name(&entry.detail) {
+            all
+        } else {
+            own
         };
+        let mut path = Vec::from_iter(entry.action.split('/').map(String::from));
         let is_about = matches!(&path[..], [_, _, kind, name, ..] if kind == "customers" && self.is_named(&decoded(name)));
-        // A number may have been another customer's by then, so the id cannot take its place.
+        // Also a number that was another customer's by then. The next entry says whom such a path has named.
         for part in &mut path {
-            if decoded(part) != self.id && self.is_named(&decoded(part)) {
+            if is_among(&decoded(part), &self.tenures.all()) {
                 *part = ERASED.into();
             }
         }
@@ -96,10 +121,42 @@ impl Subject {
         }
     }
 
+    /// Notes the numbers that an import or a `PUT` gives to any customer.
+    fn follow_numbers(&mut self, entry: &AuditEntry) {
+        let parse = |text: &str| serde_json::from_str::<Value>(text).unwrap_or_default();
+        if let Some(id) = changed_by(entry) {
+            let detail = parse(&entry.detail);
+            let Some(body) = detail["body"].as_str().map(parse) else {
+                return self.tenures.doubt(&id);
+            };
+            if let Some(phone) = body.get("phone") {
+                self.tenures
+                    .give(&id, phone.as_str().filter(|it| is_phone(it)));
+            }
+        } else if entry.actor.starts_with("operator ") {
+            for it in parse(&entry.detail)["customers"]
+                .as_array()
+                .into_iter()
+                .flatten()
+            {
+                if let (Some(id), Some(phone)) = (it["id"].as_str(), it["phone"].as_str()) {
+                    self.tenures.give(id, Some(phone).filter(|it| is_phone(it)));
+                }
+            }
+        }
+    }
+
+    fn has_words_of_name(&self, text: &str) -> bool {
+        let typed = words(&text.replace(['"', '\\'], " "));
+        let has_all = |name: &String| {
+            name.split(' ')
+                .all(|word| typed.iter().any(|it| it == word))
+        };
+        self.names.iter().any(has_all)
+    }
+
     fn is_named(&self, name: &str) -> bool {
-        let is_number = || readings(name).iter().any(|it| self.phones.contains(it));
-        // Digits alone may be another customer's id.
-        name == self.id || check_id(name).is_err() && is_number()
+        name == self.id || is_among(name, &self.phones)
     }
 
     fn has_number(&self, text: &str) -> bool {
@@ -187,11 +244,18 @@ impl Subject {
             if is_about && PERSONAL.contains(&&**field) {
                 let phone = value.as_str().filter(|it| field == "phone" && is_phone(it));
                 self.phones.extend(phone.map(String::from));
+                phone.into_iter().for_each(|it| self.tenures.add(it));
                 let name = value.as_str().filter(|it| field == "name" && *it != ERASED);
                 self.names.extend(name.map(|it| words(it).join(" ")));
                 *value = ERASED.into();
             } else if let ("body", Value::String(body)) = (&**field, &mut *value) {
-                *body = self.redact_text(body, is_about).unwrap_or(body.clone());
+                // Nothing says which of its fields are personal, if they were misnamed.
+                *body = match self.is_profile
+                    && serde_json::from_str::<CustomerDetails>(body).is_err()
+                {
+                    true => ERASED.into(),
+                    false => self.redact_text(body, is_about).unwrap_or(body.clone()),
+                };
             } else {
                 self.redact_value(value, false);
             }

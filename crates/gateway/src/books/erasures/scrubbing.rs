@@ -44,14 +44,13 @@ pub async fn scrub(putting_back: &PuttingBack) -> Result<u64> {
         customers: missed.iter().map(|it| it.customer.clone()).collect(),
         finished,
     };
-    let mut after = 0;
+    // The newest first. If a restore cuts this short, the erasure must still find the entries that say whose a number was.
+    let mut last = last.unwrap_or_default();
     loop {
-        let mut page = spare
-            .between(after, last.unwrap_or_default(), BATCHES_AT_ONCE)
-            .await?;
+        let mut page = spare.back_from(last, BATCHES_AT_ONCE).await?;
         fit_in_memory(&mut page);
-        let Some(end) = page.last() else { break };
-        after = end.place;
+        let Some(oldest) = page.last() else { break };
+        last = oldest.place - 1;
         pass.go_through(&page).await?;
     }
     match spare.note_scrubbed(&missed).await? {
@@ -84,7 +83,7 @@ impl Pass<'_> {
                 .map(|it| spared::parse(&it.1).unwrap_or_default()),
         );
         let left = self.find(page, parsed.iter().flatten().collect()).await?;
-        for ((place, text), items) in texts.into_iter().zip(parsed) {
+        for ((place, text), items) in texts.into_iter().zip(parsed).rev() {
             let items = Vec::from_iter(items.into_iter().filter_map(|it| self.as_left(it, &left)));
             let scrubbed = serde_json::to_string(&items)?;
             if scrubbed != text.trim_end() {
@@ -130,7 +129,12 @@ impl Pass<'_> {
             Spared::Details(it) => (it.id, [Some(&it.customer), it.other_customer.as_ref()]),
             Spared::Erased(it) => (it.id, [it.customer.as_ref(), None]),
             Spared::Beneficiary(it) => (it.id, [Some(&it.customer), it.other_customer.as_ref()]),
-            Spared::Audit(_) | Spared::Offers(_) | Spared::Replay(_) | Spared::Sender(_) => {
+            Spared::Audit(_)
+            | Spared::Offers(_)
+            | Spared::Replay(_)
+            | Spared::Sender(_)
+            | Spared::Miss(_)
+            | Spared::Ration(_) => {
                 return None;
             }
         };

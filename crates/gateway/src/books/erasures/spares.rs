@@ -8,7 +8,8 @@ use tokio::time::{sleep, timeout};
 use trellis_books::Text;
 
 use super::scrubbing::{count_finished, scrub};
-use crate::books::Books;
+use crate::books::adopting::{adopt, has_unspared};
+use crate::books::{Books, recalling_spares};
 use crate::clock::now_ms;
 use crate::database::spare::Erasure;
 use crate::database::{DatabaseError, Result, Session};
@@ -20,7 +21,25 @@ const ABSENT_MS: u64 = 5_000;
 impl Books {
     /// A gateway must not start without it.
     pub(crate) async fn own_spare(&self) -> Result<()> {
-        self.database.spare().own().await
+        self.database.spare().own().await?;
+        self.spare_lost_reviews().await?;
+        adopt(&self.database).await
+    }
+
+    /// For a command. Returns once a spare copy has all that commands wrote, or at once if no gateway runs.
+    pub(crate) async fn await_adoption(&self) -> Result<()> {
+        while has_unspared(&self.database).await?
+            && self
+                .database
+                .as_saved()
+                .read()
+                .await?
+                .has_rows(&running())
+                .await?
+        {
+            sleep(POLL / 10).await;
+        }
+        Ok(())
     }
 
     /// `name` tells this gateway from its twins.
@@ -36,6 +55,8 @@ impl Books {
                 if self.database.spare().has_failed() {
                     report(self.own_spare().await);
                 }
+                report(recalling_spares::answer(&self.putting_back, &name).await);
+                report(adopt(&self.database).await);
                 if report(self.database.spare().prune(most_bytes).await) != Some(true) {
                     sleep(POLL).await;
                 }
@@ -56,7 +77,7 @@ impl Books {
     }
 
     async fn note_seen(&self, name: &str) -> Result<()> {
-        let sql = "INSERT INTO spares VALUES ($1, $2, 0) ON CONFLICT (id) DO UPDATE SET seen_ms = excluded.seen_ms";
+        let sql = "INSERT INTO spares (id, seen_ms, erasures) VALUES ($1, $2, 0) ON CONFLICT (id) DO UPDATE SET seen_ms = excluded.seen_ms";
         let mut session = self.database.write().await?;
         session
             .execute(sql, vec![name.into(), now_ms().into()])
@@ -97,12 +118,17 @@ impl Books {
             return Ok(false);
         };
         let behind = format!(
-            "spares WHERE abs(seen_ms - {}) < {ABSENT_MS} AND erasures < (SELECT COUNT(*) FROM finished_erasures WHERE ledger <= {})",
-            now_ms(),
+            "{} AND erasures < (SELECT COUNT(*) FROM finished_erasures WHERE ledger <= {})",
+            running(),
             last.ledger
         );
         Ok(!self.database.spare().has_scrubbed(&last).await? || session.has_rows(&behind).await?)
     }
+}
+
+/// SQL for the rows of the gateways that run.
+fn running() -> String {
+    format!("spares WHERE abs(seen_ms - {}) < {ABSENT_MS}", now_ms())
 }
 
 /// Others tell of a database that is down.

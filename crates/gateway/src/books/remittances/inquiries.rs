@@ -16,6 +16,7 @@ use trellis_books::{DAY_MS, OPEN_PER_PARTNER};
 
 use crate::books::Books;
 use crate::books::batcher::Batcher;
+use crate::books::spared::{Miss, Spared};
 use crate::clock::now_ms;
 use crate::config::PartnerLimits;
 use crate::database::{Database, Result, Session};
@@ -181,6 +182,15 @@ async fn record(
     if !new.is_empty() {
         // Twins that write the same rows in two orders would wait for each other.
         new.sort_by_key(|(it, ..)| *it);
+        let misses = new.iter().filter(|(it, ..)| it.customer.is_none());
+        let misses = Vec::from_iter(misses.map(|(_, asker, _)| {
+            Spared::Miss(Miss::new(
+                &firm,
+                asker.sender.clone(),
+                asker.is_payout,
+                now_ms(),
+            ))
+        }));
         let rows = Vec::from_iter(new.into_iter().map(|(it, asker, disclosure)| {
             json!({
                 "firm": firm, "payee": it.payee, "customer": it.customer, "asked_ms": now_ms(), "paid": 0,
@@ -188,10 +198,11 @@ async fn record(
                 "is_payout": u8::from(asker.is_payout), "sender": asker.sender,
             })
         }));
-        let mut session = database.write().await?;
+        let mut session = database.short_transaction().await?;
         session
             .upsert("inquiries", &rows, "ON CONFLICT DO NOTHING")
             .await?;
+        database.commit_with_spare(session, &misses).await?;
     }
     let answer = |(it, asker): &(Inquiry, Asker)| match known[it] {
         Disclosure::OncePaid if !asker.is_offer => Disclosure::Refused,

@@ -9,6 +9,7 @@ use trellis_books::DAY_MS;
 
 use crate::books::Books;
 use crate::books::batcher::Batcher;
+use crate::books::spared::Spared;
 use crate::clock::now_ms;
 use crate::database::{Database, Result, Session};
 use crate::error::Reply;
@@ -130,9 +131,10 @@ impl Keeper {
         let told = Vec::from_iter(new.iter().map(|it| {
             json!({ "id": it.id, "firm": firm, "what": what, "customer": it.customer, "told_ms": now_ms() })
         }));
-        let add = "ON CONFLICT (firm, what, day, sender) DO UPDATE SET used = rations.used + excluded.used";
+        let add = "INSERT INTO rations (firm, what, day, sender, used) SELECT firm, what, day, sender, used FROM given WHERE true
+            ON CONFLICT (firm, what, day, sender) DO UPDATE SET used = rations.used + excluded.used RETURNING *";
         let mut session = self.database.transaction().await?;
-        session.upsert("rations", &counts, add).await?;
+        let totals = session.query_given("rations", &counts, add, vec![]).await?;
         session
             .upsert("told", &told, "ON CONFLICT DO NOTHING")
             .await?;
@@ -141,7 +143,8 @@ impl Keeper {
             let params = vec![firm.as_str().into(), (*what).into(), (day - 1).into()];
             session.execute(sql, params).await?;
         }
-        session.commit().await?;
+        let totals = Vec::from_iter(totals.into_iter().map(Spared::Ration));
+        self.database.commit_with_spare(session, &totals).await?;
         if used.by(ALL) == i64::from(self.per_day) {
             tracing::warn!(
                 firm,

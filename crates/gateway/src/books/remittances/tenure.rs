@@ -6,8 +6,12 @@
 use serde::Deserialize;
 use trellis_books::Text;
 use trellis_books::records::{Answer, Key, Profile, Reason, Review, ReviewState, RowKey};
+use trellis_books::rows::Events;
+use trellis_ledger::Hash;
 
 use crate::books::Books;
+use crate::books::tables::decode;
+use crate::database::tallies::FIRST_VERSION;
 use crate::error::{ApiError, Reply};
 use crate::typed::{has_phone, is_phone};
 
@@ -17,8 +21,7 @@ const LAST_DIGITS: usize = 7;
 /// A part of a contact's details. Those of earlier releases lack it.
 #[derive(Deserialize)]
 struct Tenure {
-    #[serde(default)]
-    since_ms: u64,
+    since_ms: Option<u64>,
 }
 
 impl Books {
@@ -70,6 +73,35 @@ impl Books {
             return Ok(0);
         };
         let tenure = self.details(hash).await?.parse::<Tenure>().shown();
-        Ok(tenure.ok_or_else(ApiError::phone_in_doubt)?.since_ms)
+        match tenure.ok_or_else(ApiError::phone_in_doubt)?.since_ms {
+            Some(since_ms) => Ok(since_ms),
+            None => self.written_by_ms(hash).await,
+        }
+    }
+
+    /// The latest time at which an earlier release can have written those `details`. Their row has a ledger, and the books know
+    /// when the next one with an event closed, and when they were upgraded. Those of a base count as old.
+    async fn written_by_ms(&self, details: Hash) -> Reply<u64> {
+        let base = self.base().await?.map_or(0, |it| it.ledger);
+        let mut session = self.database.as_saved().read().await?;
+        let seconds = session.either(
+            "CAST(floor(extract(epoch FROM installed_on)) AS BIGINT)",
+            "unixepoch(installed_on)",
+        );
+        let sql = format!(
+            "SELECT (SELECT 1000 * {seconds} FROM _sqlx_migrations WHERE version = {FIRST_VERSION}),
+                (SELECT body FROM posted_events AS next WHERE next.ledger > kept.ledger ORDER BY next.ledger LIMIT 1)
+            FROM personal_details AS kept WHERE id = $1 AND ledger > $2"
+        );
+        let params = vec![details.to_string().as_str().into(), base.into()];
+        let Some::<(i64, Option<String>)>((upgraded_ms, next)) =
+            session.first(&sql, params).await?
+        else {
+            return Ok(0);
+        };
+        let next = next.as_deref().map(decode::<Events>).transpose()?;
+        Ok(next
+            .map_or(u64::MAX, |it| it.close_time_ms)
+            .min(upgraded_ms.unsigned_abs()))
     }
 }

@@ -13,7 +13,7 @@ use trellis_ledger::{Hash, PublicKey};
 use super::Run;
 use crate::books::remittances::{being_recalled, named_late};
 use crate::books::tables::decode;
-use crate::books::{Books, Happenings, read_head};
+use crate::books::{Books, Happenings, read_head, recalling_spares};
 use crate::clock::timestamp;
 use crate::database::{Key, Result, Session};
 use crate::model::{self, EntryKind, FreezeEvent, PaymentStatus, ReviewState};
@@ -26,8 +26,8 @@ const LEDGER: Key = Key {
 /// What there is to send for one event.
 pub enum Body {
     Whole(String),
-    /// It lacks details of that transfer, which a partner is being asked for.
-    Early(String, Hash),
+    /// It lacks details of that transfer, which a partner is being asked for. With no transfer, the twins are.
+    Early(String, Option<Hash>),
     /// The books do not have its event, as when the database has just gone back.
     Missing,
 }
@@ -39,6 +39,15 @@ impl Body {
             Body::Missing => None,
         }
     }
+}
+
+/// The events whose details are not whole, by their ids.
+#[derive(Default)]
+struct Lacking {
+    /// The transfer of each that a partner may have details of.
+    transfers: HashMap<String, Hash>,
+    /// The ledger of each that a restore has taken details from.
+    lost: HashMap<String, u64>,
 }
 
 struct Happened<'a> {
@@ -121,7 +130,7 @@ impl Books {
         let happened = posted
             .flat_map(|(_, ids)| ids)
             .filter_map(|id| happenings.find(id.clone()));
-        let (happened, mut lacking) = (Vec::from_iter(happened), HashMap::new());
+        let (happened, mut lacking) = (Vec::from_iter(happened), Lacking::default());
         let are_at_hand = happened
             .iter()
             .all(|it| matches!(it.event, Event::Entry { .. } | Event::Payment(_)));
@@ -132,6 +141,10 @@ impl Books {
         let mut texts = self
             .tell(&mut session, &happened, happenings, &mut lacking)
             .await?;
+        let Lacking {
+            transfers: lacking,
+            mut lost,
+        } = lacking;
         // In the same read, or details that came between the two would be neither in a body nor waited for.
         let mut awaited = being_recalled(&mut session, lacking.values().copied().collect()).await?;
         if !lacking.is_empty() {
@@ -140,12 +153,20 @@ impl Books {
             let unsaved = happened.iter().filter(|it| it.ledger > saved);
             awaited.extend(unsaved.filter_map(|it| lacking.get(&it.id)));
         }
+        match lost.values().copied().max() {
+            Some(ledger) if recalling_spares::are_awaited(&mut session, ledger).await? => {
+                drop(session);
+                recalling_spares::ask(&self.database, ledger).await?
+            }
+            _ => lost.clear(),
+        }
         let mut body = |run: &Run, id: &String| match run.body.clone().or_else(|| texts.remove(id))
         {
             None => Body::Missing,
             Some(text) if lacking.get(id).is_some_and(|it| awaited.contains(it)) => {
-                Body::Early(text, lacking[id])
+                Body::Early(text, Some(lacking[id]))
             }
+            Some(text) if lost.contains_key(id) => Body::Early(text, None),
             Some(text) => Body::Whole(text),
         };
         let bodies =
@@ -153,13 +174,13 @@ impl Books {
         Ok(runs.iter().zip(&ids).map(bodies).collect())
     }
 
-    /// A few queries, however many events there are. `lacking` gets the transfer of each whose details are not whole.
+    /// A few queries, however many events there are.
     async fn tell(
         &self,
         session: &mut Session,
         happened: &[Happened<'_>],
         at_hand: &Happenings,
-        lacking: &mut HashMap<String, Hash>,
+        lacking: &mut Lacking,
     ) -> Result<HashMap<String, String>> {
         let assets = happened.iter().flat_map(|it| match it.event {
             Event::Controls(controls) => {
@@ -229,8 +250,12 @@ impl Books {
             .into_iter()
             .zip(about)
         {
-            let lost = entry.iter().filter(|entry| entry.details_lost);
-            lacking.extend(lost.map(|entry| (it.id.clone(), entry.ledger_payment)));
+            if let Some(entry) = entry.as_ref().filter(|entry| entry.details_lost) {
+                lacking
+                    .transfers
+                    .insert(it.id.clone(), entry.ledger_payment);
+                lacking.lost.insert(it.id.clone(), it.ledger);
+            }
             bodies.extend(entry.map(|entry| it.told_as(kind_of(entry.kind), entry)));
         }
         let answers = at_hand
@@ -253,7 +278,12 @@ impl Books {
                 PaymentStatus::Pending => continue,
             };
             if payment.details_lost || payment.ivms101.iter().any(|it| it.beneficiary.is_none()) {
-                lacking.insert(it.id.clone(), payment.ledger_payment);
+                lacking
+                    .transfers
+                    .insert(it.id.clone(), payment.ledger_payment);
+            }
+            if payment.details_lost {
+                lacking.lost.insert(it.id.clone(), it.ledger);
             }
             bodies.extend([it.told_as(kind, payment)]);
         }
@@ -270,6 +300,9 @@ impl Books {
                 ReviewState::Allowed => "review.allowed",
                 ReviewState::Refused => "review.refused",
             };
+            if review.proposal.subject.is_null() {
+                lacking.lost.insert(it.id.clone(), it.ledger);
+            }
             bodies.extend([it.told_as(kind, review)]);
         }
         Ok(bodies)

@@ -17,6 +17,7 @@ use trellis_books::rows::Events;
 
 pub use self::bodies::Body;
 pub(super) use self::cursor::pending;
+pub(super) use self::owed_replays::keep_replays;
 pub use self::queue::{Fate, Leased};
 pub use self::replay::{ReplayRequest, Replayed, WebhookPage};
 use crate::database::{Cell, Key};

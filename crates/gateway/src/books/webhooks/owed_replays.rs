@@ -1,7 +1,7 @@
-//! Replays that a restore has lost, and the spare copy has put back.
+//! Replays whose runs a restore has lost or a rebuild has deleted.
 
-use super::{RUN, Run};
-use crate::books::spared::{Replay, Spared};
+use super::{ROWS_AT_ONCE, RUN, Run};
+use crate::books::spared::Replay;
 use crate::database::{Result, Session};
 
 const REPLAYS_AT_ONCE: u64 = 100;
@@ -11,12 +11,26 @@ impl Run {
         self.id_at(self.events as usize - 1)
     }
 
-    pub(super) fn as_replayed(&self) -> Spared {
-        Spared::Replay(Replay {
+    pub(super) fn as_replay(&self) -> Replay {
+        Replay {
             id: self.id.clone(),
             last_id: self.last_id(),
-        })
+        }
     }
+}
+
+/// For a rebuild, which deletes the runs.
+pub async fn keep_replays(session: &mut Session) -> Result<()> {
+    let sql =
+        "SELECT * FROM webhooks WHERE due_ms IS NOT NULL AND taken_ms IS NOT NULL AND body IS NULL";
+    let runs: Vec<Run> = session.query(sql, vec![]).await?;
+    for part in runs.chunks(ROWS_AT_ONCE) {
+        let owed = Vec::from_iter(part.iter().map(Run::as_replay));
+        session
+            .upsert("owed_replays", &owed, "ON CONFLICT DO NOTHING")
+            .await?;
+    }
+    Ok(())
 }
 
 /// Every event must have its row by now. Returns whether any replay was owed.

@@ -11,6 +11,7 @@ use super::cursor::lock_cursor;
 use super::{Body, ROWS_AT_ONCE, RUN, Run};
 use crate::books::Books;
 use crate::books::paging::{Conditions, end_page, parse_cursor};
+use crate::books::spared::Spared;
 use crate::database::Session;
 use crate::error::{ApiError, ErrorCode};
 use crate::model::check_text;
@@ -115,7 +116,7 @@ impl Books {
             session
                 .execute_given(RUN.table, &Vec::from_iter(due), sql)
                 .await?;
-            let spared = Vec::from_iter(runs.iter().map(Run::as_replayed));
+            let spared = Vec::from_iter(runs.iter().map(Run::as_replay).map(Spared::Replay));
             self.database.commit_with_spare(session, &spared).await?;
             count += runs.iter().map(|it| u64::from(it.events)).sum::<u64>();
             if cursor.is_none() {

@@ -4,10 +4,10 @@ use trellis_books::DAY_MS;
 use trellis_books::rows::Events;
 
 use super::ROWS_AT_ONCE;
-use super::cursor::{lock_cursor, read_mark};
-use crate::books::Books;
+use super::cursor::{lock_cursor, read_mark, write_cursor};
 use crate::books::spared::Spared;
 use crate::books::tables::decode;
+use crate::books::{Books, read_head};
 use crate::database::{Result, Session};
 
 /// Events are kept this long for a gateway that has a webhook and is down.
@@ -31,6 +31,22 @@ impl Books {
         session.execute(sql, vec![]).await?;
         let spared = Vec::from_iter(renewed.into_iter().map(Spared::Sender));
         self.database.commit_with_spare(session, &spared).await
+    }
+
+    /// Moves the cursor past ledgers that have no events, so that a first delivery mark can tell of this sender before any event.
+    pub async fn skip_quiet_ledgers(&self) -> Result<()> {
+        let mut session = self.database.transaction().await?;
+        let (cursor, head) = (
+            lock_cursor(&mut session).await?,
+            read_head(&mut session).await?,
+        );
+        let has_events = session
+            .has_rows(&format!("posted_events WHERE ledger >= {cursor}"))
+            .await?;
+        if self.is_recent(&head) && cursor <= head.last.sequence && !has_events {
+            write_cursor(&mut session, head.last.sequence + 1).await?;
+        }
+        session.commit().await
     }
 
     /// For a `gateway` that has no webhook. Unless another has, whose name this returns, the events so far get none, but for those
@@ -61,9 +77,9 @@ impl Books {
             }
             let owed = "SELECT 1 FROM webhook_cursor WHERE is_passing = 0 AND ledger <= (SELECT MAX(ledger) FROM posted_events)";
             if session.first::<()>(owed, vec![]).await?.is_none() {
-                let sql = "UPDATE webhook_cursor SET is_passing = 1, ledger = COALESCE((SELECT MAX(ledger) FROM posted_events), 0) + 1
+                let sql = "UPDATE webhook_cursor SET is_passing = 1, ledger = COALESCE((SELECT MAX(ledger) + 1 FROM posted_events WHERE ledger >= $1), $1)
                     WHERE is_passing = 0 OR ledger <= (SELECT MAX(ledger) FROM posted_events)";
-                session.execute(sql, vec![]).await?;
+                session.execute(sql, vec![cursor.max(1).into()]).await?;
                 return session.commit().await.map(|()| None);
             }
             self.enqueue(&mut session, cursor, ROWS_AT_ONCE, &[], (now_ms, now_ms))
@@ -76,7 +92,12 @@ impl Books {
 /// Whether the account's log tells of a recent sender that restored books have never heard of.
 async fn was_sent_since(session: &mut Session, cursor: u64, now_ms: u64) -> Result<bool> {
     let marked = read_mark(session).await?.before.ledger;
-    let sql = "SELECT body FROM posted_events WHERE ledger >= $1 AND ledger < $2 ORDER BY ledger DESC LIMIT 1";
+    if marked <= cursor {
+        return Ok(false);
+    }
+    // The first event that the mark does not cover, or else the last.
+    let sql = "SELECT body FROM posted_events WHERE ledger >= $1
+        AND ledger <= COALESCE((SELECT MIN(ledger) FROM posted_events WHERE ledger >= $2), $2) ORDER BY ledger DESC LIMIT 1";
     Ok(
         match session
             .first::<(String,)>(sql, vec![cursor.into(), marked.into()])

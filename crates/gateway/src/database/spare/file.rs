@@ -2,8 +2,8 @@
 
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown, lchown};
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
@@ -20,6 +20,7 @@ const GREETING: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PR
     CREATE TABLE IF NOT EXISTS batches (place INTEGER PRIMARY KEY, source TEXT NOT NULL, receipt TEXT NOT NULL, body INTEGER NOT NULL);
     CREATE INDEX IF NOT EXISTS batches_by_source ON batches (source, place);
     CREATE TABLE IF NOT EXISTS erasures (customer TEXT NOT NULL, ledger INTEGER NOT NULL, PRIMARY KEY (customer, ledger));
+    CREATE TABLE IF NOT EXISTS notes (kind TEXT NOT NULL, id TEXT NOT NULL, time_ms INTEGER NOT NULL, PRIMARY KEY (kind, id));
     SELECT 'spare'";
 const READERS: usize = 3;
 
@@ -32,7 +33,7 @@ struct Opened {
 
 pub struct SpareFile {
     pub path: PathBuf,
-    /// Only a gateway makes the file, since nothing would erase from one in a folder where just commands run.
+    /// Only for a gateway is a missing file made anew. Nothing would erase from one on a machine where just commands run.
     pub is_own: AtomicBool,
     opened: Mutex<Option<Opened>>,
 }
@@ -81,7 +82,7 @@ impl SpareFile {
         let inode = match self.inode() {
             Ok(inode) => inode,
             Err(_) if !self.is_own.load(Relaxed) => return Ok(None),
-            Err(_) => self.create().and_then(|()| self.inode())?,
+            Err(_) => self.create(None).and_then(|()| self.inode())?,
         };
         opened.take_if(|it| it.inode != inode);
         let connect = || {
@@ -98,8 +99,22 @@ impl SpareFile {
         Ok(Some(opened.get_or_insert_with(connect).clone()))
     }
 
-    fn create(&self) -> io::Result<()> {
-        let folder = self.path.parent().expect("it is in a folder of its own");
+    /// For a command, which may be root's. It leaves nothing behind that it cannot give to the gateway's `user`.
+    pub fn create_for(&self, user: u32) -> io::Result<()> {
+        let folder = self.folder();
+        if !folder.try_exists()? {
+            DirBuilder::new().mode(0o700).create(folder)?;
+            lchown(folder, Some(user), None).inspect_err(|_| _ = fs::remove_dir(folder))?;
+        }
+        self.create(Some(user))
+    }
+
+    fn folder(&self) -> &Path {
+        self.path.parent().expect("it is in a folder of its own")
+    }
+
+    fn create(&self, user: Option<u32>) -> io::Result<()> {
+        let folder = self.folder();
         (DirBuilder::new().recursive(true).mode(0o700)).create(folder)?;
         // Twins may share the folder.
         let lock = fs::File::open(folder)?;
@@ -112,7 +127,11 @@ impl SpareFile {
             left_over.push(ending);
             let _ = fs::remove_file(left_over);
         }
-        (OpenOptions::new().write(true).create_new(true).mode(0o600)).open(&self.path)?;
+        let file =
+            (OpenOptions::new().write(true).create_new(true).mode(0o600)).open(&self.path)?;
+        if user.is_some() {
+            fchown(file, user, None).inspect_err(|_| _ = fs::remove_file(&self.path))?;
+        }
         lock.sync_all()
     }
 }

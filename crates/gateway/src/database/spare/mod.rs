@@ -7,7 +7,7 @@ mod file;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -33,6 +33,12 @@ pub struct Spare {
     file: SpareFile,
     source: String,
     has_failed: AtomicBool,
+}
+
+/// A part of a batch.
+pub trait Item: Serialize {
+    /// By which a gateway finds it in the database, if a command could write it only there.
+    fn row_id(&self) -> Option<String>;
 }
 
 /// How far one source has come.
@@ -96,22 +102,30 @@ impl Spare {
         Ok(())
     }
 
+    pub fn is_own(&self) -> bool {
+        self.file.is_own.load(Relaxed)
+    }
+
+    pub(super) fn create_for(&self, user: u32) -> std::io::Result<()> {
+        self.file.create_for(user)
+    }
+
     /// Whether a batch could not be written, since it was last [owned](Spare::own).
     pub fn has_failed(&self) -> bool {
         self.has_failed.load(Relaxed)
     }
 
-    /// Returns once the batch is on disk. A command goes on without, since an auditor may be allowed only to read the folder.
-    pub(super) async fn append(&self, receipt: &str, text: String) -> Result<()> {
+    /// Returns once the batch is on disk. A command gets false if there is no file, or if it may only read that.
+    pub(super) async fn append(&self, receipt: &str, text: String) -> Result<bool> {
         let sql = format!(
             "{}; INSERT INTO batches VALUES (last_insert_rowid(), $2, $3, last_insert_rowid())",
             add_body()
         );
         let params = vec![Param::Text(text), (&*self.source).into(), receipt.into()];
-        match self.execute(&sql, params).await {
-            Err(error) if !self.file.is_own.load(Relaxed) => {
-                tracing::warn!(%error, "only the database has what this command writes");
-                Ok(())
+        match self.write(&sql, params).await {
+            Err(error) if !self.is_own() => {
+                tracing::warn!(%error, "a gateway must add what this command writes to its spare copy");
+                Ok(false)
             }
             appended => appended.inspect_err(|_| self.has_failed.store(true, Relaxed)),
         }
@@ -137,11 +151,10 @@ impl Spare {
         self.query(sql, params).await
     }
 
-    /// The next batches of all sources.
-    pub async fn between(&self, after: u64, last: u64, most: u64) -> Result<Vec<Batch>> {
-        let sql = &format!("{BATCHES} WHERE place > $1 AND place <= $2 ORDER BY place LIMIT $3");
-        self.query(sql, vec![after.into(), last.into(), most.into()])
-            .await
+    /// The batches of all sources up to the place `last`, the newest first.
+    pub async fn back_from(&self, last: u64, most: u64) -> Result<Vec<Batch>> {
+        let sql = &format!("{BATCHES} WHERE place <= $1 ORDER BY place DESC LIMIT $2");
+        self.query(sql, vec![last.into(), most.into()]).await
     }
 
     /// Each with its place, in that order.
@@ -211,9 +224,27 @@ impl Spare {
         .await
     }
 
-    /// Deletes some of the oldest batches, if they are too old or the file has over `most_bytes`. Returns whether it did.
+    /// Keeps a time for each of some ids, for good. They must not be personal, since no erasure looks at them.
+    pub async fn note(&self, kind: &str, times_ms: &HashMap<String, i64>) -> Result<()> {
+        let sql = "INSERT OR REPLACE INTO notes SELECT $1, key, value FROM json_each($2)";
+        let times = Param::Text(serde_json::to_string(times_ms)?);
+        self.execute(sql, vec![kind.into(), times]).await
+    }
+
+    /// A command that cannot read the file gets none.
+    pub async fn notes(&self, kind: &str) -> HashMap<String, i64> {
+        let notes = self.query(
+            "SELECT id, time_ms FROM notes WHERE kind = $1",
+            vec![kind.into()],
+        );
+        HashMap::from_iter(notes.await.unwrap_or_default())
+    }
+
+    /// Deletes some of the oldest batches, if they are too old or the rest would be over `most_bytes` with them. Returns whether it did.
     pub async fn prune(&self, most_bytes: u64) -> Result<bool> {
-        let sql = "SELECT id FROM (SELECT id FROM bodies ORDER BY id LIMIT $1) WHERE id < $2 OR $3 < (
+        let sql = "SELECT id FROM (
+                SELECT id, SUM(bytes) OVER (ORDER BY id) - bytes AS freed FROM (SELECT id, octet_length(text) AS bytes FROM bodies ORDER BY id LIMIT $1)
+            ) WHERE id < $2 OR $3 + freed < (
             SELECT (page_count - freelist_count) * page_size FROM pragma_page_count, pragma_freelist_count, pragma_page_size)
             ORDER BY id DESC LIMIT 2";
         let oldest = now_ms().saturating_sub(KEEP_MS) * PLACES_IN_A_MS;
@@ -241,12 +272,17 @@ impl Spare {
     }
 
     async fn execute(&self, sql: &str, params: Vec<Param>) -> Result<()> {
+        self.write(sql, params).await.map(drop)
+    }
+
+    /// Returns whether there is a file.
+    async fn write(&self, sql: &str, params: Vec<Param>) -> Result<bool> {
         let execute = async {
             let Some(mut session) = self.file.write().await? else {
-                return Ok(());
+                return Ok(false);
             };
             session.execute(sql, params).await?;
-            session.commit().await
+            session.commit().await.map(|()| true)
         };
         execute.await.map_err(|it| self.file.blame(it))
     }

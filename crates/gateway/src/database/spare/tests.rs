@@ -9,7 +9,7 @@ async fn owned(folder: &tempfile::TempDir) -> Spare {
 }
 
 async fn texts(spare: &Spare) -> Vec<(i64, String)> {
-    let all = spare.between(0, i64::MAX as u64, 10_000).await.unwrap();
+    let all = spare.back_from(i64::MAX as u64, 10_000).await.unwrap();
     spare.texts(&all).await.unwrap()
 }
 
@@ -25,6 +25,18 @@ async fn a_full_file_keeps_its_newest_batches() {
     let left = texts(&spare).await;
     assert!((30..100).contains(&left.len()));
     assert_eq!(left[0].1.trim(), (200 - left.len()).to_string());
+}
+
+/// Bug 1327.
+#[tokio::test]
+async fn a_full_file_of_a_few_large_batches_keeps_as_many_as_fit() {
+    let folder = tempfile::tempdir().unwrap();
+    let spare = owned(&folder).await;
+    for number in 1..=12 {
+        spare.append("", "x".repeat(200_000)).await.unwrap();
+        while spare.prune(1_000_000).await.unwrap() {}
+        assert_eq!(texts(&spare).await.len(), number.min(4));
+    }
 }
 
 #[tokio::test]
