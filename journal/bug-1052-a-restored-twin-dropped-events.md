@@ -10,6 +10,6 @@
 
 **What it costs.** Books that are rebuilt within 7 days of removing the last webhook queue the events since.
 
-**What is left.** A sender writes its first mark as it starts, or 10 s after the first event if the firm has had none. Until then it is unknown to a twin with another folder.
+A sender with no mark in the log writes one as it starts, also before the firm's first event. That takes one more append. Otherwise it was unknown to a twin with another folder until 10 s after that event.
 
-**The test** is in `tests/gateway/webhooks.test.js`, and names this bug.
+**The tests** are the two that name this bug and the next, in `tests/gateway/webhooks.test.js`.

@@ -8,6 +8,6 @@
 
 **The fix.** It finds the last ledger that closed no later than the former books' last one, and stores that with the former rows, so that a rebuild which is cut short keeps it. Limits, names and numbers from later ledgers stay. A lost block, or a lost end to remittances, is still added to them.
 
-**The cost.** If the new chain applies one of two lost changes of a customer's limits again, that one counts as newer. The other is then listed, but not recorded again.
+**A lost append that comes again.** That fix took one of two lost limits for newer if the new chain had accepted its append again, so a limit of 9 stayed in place of the later one of 4. `rebuild` now knows such appends by their ids, of which the books keep the last 512, and before those by their expiry. Only what follows the last of them counts as newer. No test has more than 512.
 
-**The test.** "a later rebuild of another database undoes no limit" in `tests/operating/a-rebuild-loses-nothing-unsaid.test.js`.
+**The tests.** "a later rebuild of another database undoes no limit" and "a rebuild records the later of two lost limits" in `tests/operating/a-rebuild-loses-nothing-unsaid.test.js`.

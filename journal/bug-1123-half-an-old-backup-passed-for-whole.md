@@ -10,6 +10,10 @@
 
 **What it costs.** The first start after the upgrade reads all events once.
 
-**What is left.** Nothing in such a backup implies the personal details, the audit log or what each token has spent today. Loading one of those late fails with an error, so the operator learns of it.
+**Three more tables.** A profile that names details implies the table of those, unless they are noted as lost. A payment to somebody else implies the tokens' spending. On PostgreSQL, rules of compliance imply the audit log once a gateway has served.
 
-**The test** is "a gateway that starts while a backup of a release without tallies is loaded…", in `tests/gateway/half_restored.test.js`.
+The last sign is wrong for a database whose gateway has neither started nor taken a request since those rules came, as at an idle copy. Such books need `rebuild`, or one more start of 0.2.0.
+
+**What has no fix.** If no other row implies a table, as with partners' allowances, the books are the same as whole ones in which it is empty. Loading it late fails with an error, so the operator learns of it.
+
+**The tests** are "a gateway that starts while a backup of a release without tallies is loaded…" and the next, in `tests/gateway/half_restored.test.js`.

@@ -6,6 +6,10 @@
 
 **The cause.** The counts are only in the database, and those of wrong names only in memory.
 
-**It is open.** Nothing was built. Keeping them in the ledger takes a new kind of record, and a ledger for each look-up. Taking the allowance for used up after a restore would stop remittances to new payees for a day. A partner can cause neither a restore nor a restart.
+**The fix.** The [spare copy](the-spare-copy.md) keeps the counts of look-ups and names, and each question about somebody who is no customer, without the number. Questions about customers are left out. After a restore nothing would mark them as paid, and they would stop honest remittances.
 
-**The test.** "a restore gives a partner no new allowance" in `tests/gateway/allowances.test.js`, which is expected to fail.
+**What is left.** Those questions, and the counts of wrong names, which a restart forgets. A partner can cause neither a restore nor a restart.
+
+**What it costs.** A second sync beside the commit of each such count.
+
+**The test.** "a restore gives a partner no new allowance" in `tests/gateway/allowances.test.js`.

@@ -6,6 +6,18 @@
 
 **The cause.** It compares the books with themselves and with a node, and a node cannot read what each customer is owed.
 
-**It is open.** Nothing was built for it. Only a replay of the account's whole log gives the true balances, which `trellis audit --view-key` does. It reads every ledger since the opening, so a daily check cannot. A sum of the balances with secret weights, kept at each save, is left to try.
+**The fix.** Each save keeps a keyed checksum of all balances, and reconciliation counts it again. See `books/checksum.rs`.
 
-**The test.** "reconciliation finds money that was moved" in `tests/gateway/view_key.test.js`, which is expected to fail.
+| Other ways | What stands against them |
+| --- | --- |
+| Replay the account's log | It reads every ledger since the opening, which no daily check can |
+| A tag on each balance | The next payment would tag the forged amount, unless each read checked it. And an old row could be put back |
+| A sum with secret weights | Whoever watches it change learns the weights. It needs the same mask, and is no simpler |
+
+Books of 0.2.0 get their checksum when a gateway starts. A forger could delete it to get a new one. So the spare copy notes when the first was made, and books from over a day later get none, and fail reconciliation.
+
+**What is left.** A forgery from before the first checksum, and a deleted checksum where the note is less than a day old or is not at hand. `trellis audit --view-key` finds those.
+
+**What it costs.** Two statements in each save, and two keyed hashes for each balance that it changes. That has not been timed. Reconciliation reads every balance, which the page does only for up to 100,000 addresses.
+
+**The tests.** "reconciliation finds money that was moved" and the next, in `tests/gateway/view_key.test.js`.

@@ -15,5 +15,7 @@
 **After a restore.** The [spare copy](the-spare-copy.md) keeps the time. If that is lost too, the firm sends the details again. Counting that as a change of hands declined an approved payout's rows wrongly in the campaign of restores, and giving it no time paid new holders.
 So such details get the time of the ledger that recorded the lost ones, or the present one if the books have seen the number given up since (bug 1003). Their hash says that they were sent again, so a second restore does not take them for a change.
 
-**What is left.** With the copy lost, a new holder is still paid if both holders' details were lost and the number moves only as they are sent again, or if two such restores fall into one hold. Only a trace of the number in the ledger could show that, and no erasure would reach it.
+A lost contact's hash also says if it had no number, so a customer's first number counts as new.
+
+**What has no fix.** With the copy lost, a new holder who had another number is still paid if both holders' details were lost and the number moves only as they are sent again, or if two such restores fall into one hold. The books, the ledger and the request are then the same as if it had always had this one. Only a trace of the number in the ledger could show that, and no erasure would reach it.
 The tests are in `tests/gateway/details_outlast_a_restore.test.js`, and the one for this case is expected to fail.

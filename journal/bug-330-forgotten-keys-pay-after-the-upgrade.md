@@ -20,8 +20,11 @@ A prefix for every firm without a beacon would need no such word. But it cannot 
 
 A prefix that comes late would have given a treasury order's payment a second key. So that key stays without the prefix once it has an answer, and no key is decided while a prefix is in flight.
 
-**What is left.** The third row, and a customer of the second row who is created again with no `import --sweep`, gets new money, and sends its old key.
+A customer of the second row can also be created again by a `PUT`, or by an import that sweeps nothing. So each creation makes the same check first, unless the books have a prefix or `init` has noted the seed as new.
+If no node gives the history within 2 s, the customer is created, and checked once a node does. Refusing it would stop every firm that lists no node with indexes.
 
-**What it costs.** A firm with no beacon whose machine has started since its old gateway stopped needs one more command. `import --sweep` asks a node once more for each address, and reads the base again if any has ever paid.
+**What is left.** The third row, and an old key that comes with new money before any node has given that history.
 
-**The tests** are "books from an image of their machine are in doubt" in `tests/releases/checked.test.js`, and "a customer who has paid before the books began" in `tests/gateway/a_used_seed.test.js`. That file also has one for the second thing that is left, which is expected to fail.
+**What it costs.** A firm with no beacon whose machine has started since its old gateway stopped needs one more command. With an older seed, a new customer takes one question to each node, and one more for each address. `import --sweep` reads the base again if any address has ever paid.
+
+**The tests** are "books from an image of their machine are in doubt" in `tests/releases/checked.test.js`, and the last four of `tests/gateway/a_used_seed.test.js`.

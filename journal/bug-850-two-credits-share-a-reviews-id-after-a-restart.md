@@ -9,7 +9,9 @@
 **The fix.** Verdicts in the log name reviews by that id, so posting must keep it. `rebuild` notes the lost ids. The API then answers those with `not_found`, and shows a new review at the same place with a suffix. See `books/review_ids.rs`.
 A suffix for every review would have needed no note, but would have changed the ids that back ends hold.
 
-**What is left.** Books that are emptied, or restored from before the rebuild, lack the note. They show the plain id again, and take both.
+The spare copy keeps the note for good, so books that are emptied or restored afterward still have it.
+
+**What is left.** A firm that empties its books in place of a rebuild never learns which ids were lost.
 
 **The cost.** A row and some memory for each lost review.
 

@@ -10,4 +10,6 @@
 
 **What it costs.** Such a firm needs a new certificate before it upgrades.
 
-**The test** is still to be written.
+Version 0.9 of sqlx takes no socket of ours either. What is left to try is a TLS relay within the gateway, or a change to sqlx.
+
+**The test** is `tests/open-bugs/databases/bug_876_a_self_signed_database_is_refused.py`, which is expected to fail.

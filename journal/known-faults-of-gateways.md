@@ -26,3 +26,4 @@ A reading of the documents, the journal and the tests of release 0.2.0 listed fa
 | A row that cannot be converted stops the upgrade after its sweep | [Mended](tools-check-before-they-destroy.md). A base that does not fit in memory also fails at that trial, while the old program still runs. Millions of payments have not been tried |
 | Senders, or one caller of a route, use up a firm's look-ups | The route can name its sender. The rest is open: [bug 1144](bug-1144-senders-use-up-a-firms-look-ups.md) |
 | A desk that breaks its quotes is passed over only until a restart | Open: [bug 1148](bug-1148-a-restart-forgives-a-desk.md) |
+| A stolen seed opens the records from before its replacement | No fix exists. Empty books must be rebuilt from the seeds and the ledger alone, and every member has the ledger. A thief with a seed has all that this rebuild has for that seed's records. Keys that are destroyed as time passes (forward secrecy) would make a lost database lose the balances. Writing the books anew under the next seed takes no ciphertext back from the members |

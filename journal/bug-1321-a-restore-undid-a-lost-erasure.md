@@ -1,0 +1,13 @@
+# Bug 1321: a restore undid an erasure that a restart had given up
+
+**Found by** an independent test of restores, rebuilds and erasures.
+
+**How it showed.** After `rebuild` the customer still looked erased. The next restore brought back her name and number.
+
+**The cause.** Only the erasure's record makes restored books erase again, and that was lost.
+
+**The fix.** `rebuild` records it again.
+
+**What is left.** It does not for a customer who has been given new details since, as that would erase those too.
+
+**The test** is in `tests/operating/a-rebuild-loses-nothing-unsaid.test.js`, and names this bug.
