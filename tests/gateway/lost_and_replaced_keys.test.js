@@ -91,7 +91,7 @@ test("30 days after its notice, a quorum of admins frees the money of a firm who
   await eventually("the running gateway has raised an alarm", async () => (await successor.call("GET", "/v1/status")).alarms > 0);
 
   // Its quickest node shows the accounts as they were (bug 1343).
-  const stale = JSON.stringify((await http(`${near.url}/v1/sealed-accounts?firm=north`)).body);
+  const stale = JSON.stringify((await http(`${network.nodes[0].api}/v1/sealed-accounts?firm=north`)).body);
   [near.lie, far.lie] = [() => stale, () => sleep(1_000)].map((lie) => ({ "sealed-accounts": lie }));
   await writeFile(inSite("a-month-later"), "");
   await eventually("the running gateway has objected", async () => (await successor.account()).basis.count > noticed);
