@@ -98,6 +98,13 @@ test("in a network of five firms that need four", async (t) => {
     assert.equal(reply.code, "unauthorized");
   });
 
+  await t.test("on a new machine it refuses what a proxy says that it has forwarded", async () => {
+    await eventually("it answers", async () => Object.keys(await it.info("e-1")).length);
+    for (const name of ["forwarded", "via", "x-forwarded-for", "x-real-ip"]) {
+      assert.equal((await fetch(`${it.url("e-1")}/v1/node`, { headers: { [name]: "proxy" } })).status, 401, name);
+    }
+  });
+
   await t.test("behind a proxy it stays closed on a new machine too, which has only its configuration", async () => {
     await it.stop("e-1");
     ["data", "data-mark", "node.tokens"].forEach((part) => it.remove("e-1", part));

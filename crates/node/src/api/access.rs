@@ -33,6 +33,8 @@ const BYTES_PER_FIELD: usize = 32;
 pub(super) struct AccessControl {
     clients: Arc<Clients>,
     browsers: BrowserPolicy,
+    /// A proxy takes the API beyond loopback. So what it forwards needs a token, unless the operator has opened the API.
+    guards_proxies: bool,
     requests: Counter,
     turned_away: Counter,
 }
@@ -74,6 +76,7 @@ impl AccessControl {
         AccessControl {
             clients,
             browsers: BrowserPolicy::new(config),
+            guards_proxies: config.require_tokens.unwrap_or(!config.open_test_network),
             requests,
             turned_away,
         }
@@ -109,7 +112,8 @@ impl AccessControl {
     ) -> Result<Decision, Overrun> {
         self.requests.inc();
         let client = bearer_token(request).and_then(|token| self.clients.find(token));
-        let is_stranger = client.is_none() && self.clients.need_tokens();
+        let is_guarded = self.clients.need_tokens() || self.guards_proxies && is_forwarded(request);
+        let is_stranger = client.is_none() && is_guarded;
         match &client {
             Some(client) => {
                 connection.set_sender(client.as_sender());
@@ -258,6 +262,12 @@ impl Permit {
 /// The other paths are the console's own files, the OpenAPI document and the two probes: nothing about the ledger.
 fn needs_token(path: &str) -> bool {
     path.starts_with("/v1/") || path.starts_with("/metrics")
+}
+
+fn is_forwarded(request: &Request<Incoming>) -> bool {
+    let mut names = request.headers().keys().map(|it| it.as_str());
+    names
+        .any(|it| matches!(it, "forwarded" | "via" | "x-real-ip") || it.starts_with("x-forwarded-"))
 }
 
 fn bearer_token(request: &Request<Incoming>) -> Option<&str> {
