@@ -1,6 +1,6 @@
 # Bug 1025: a new node gave no receipt for a pruned ledger
 
-**Open.** A client gets its receipt by giving `map_after`, as the wallets do.
+**Mended, while some linked peer has those seals** in its folder or its archive. If none has, a client gets its receipt by giving `map_after`, as the wallets do.
 
 **Who found it.** An independent test of nodes under faults.
 
@@ -9,6 +9,10 @@
 **The cause.** It wanted seals under that ledger's own map. The retired keys seal no more, and peers send no seals from their archives.
 
 **An attempt that was undone.** If those seals did not come in 5 s, the node gave a receipt under the present map. The outside check then found 185 receipts under a map that their
-client had not asked for. A client with only the genesis cannot verify those, where `try_later` would have sent it to another node. Peers could instead read their archives, on a thread apart. That was not tried.
+client had not asked for. A client with only the genesis cannot verify those, where `try_later` would have sent it to another node.
 
-**The test.** The last of `tests/operating/a-snapshot-hides-no-change.test.js`, which is expected to fail.
+**The fix.** A peer that is asked for the seals on a pruned ledger answers twice: at once from its folder, and then from its archive, which a thread of its own reads. No message changed. An archive that fails or hangs costs only the second answer.
+
+**What it costs.** One more thread, and a read of the archive for each such request. Each peer may have two waiting.
+
+**The tests.** In `tests/operating/a-snapshot-hides-no-change.test.js`, `a new node gets the seals of retired keys from a peer that has pruned them`. The last test there has no peer with the seals, and is still expected to fail.

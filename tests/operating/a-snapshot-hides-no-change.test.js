@@ -54,6 +54,31 @@ test("in a network that makes a snapshot every 20 ledgers", async (t) => {
   });
 });
 
+test("a new node gets the seals of retired keys from a peer that has pruned them", async (t) => {
+  const pruning = (text, name, it) => (name === "a-1" ? settings(text, name, it).replace(/^(# )?budget_mb = .*/m, "budget_mb = 1") : text);
+  const it = await Firms.found(t, 45, allNeed(3, ["a", "b", "c", "d"]), { ledgerMs: 40 });
+  const { id, ledger } = await it.pay();
+  const receiptAt = (name) => it.get(name, `/v1/payments/${id}/receipt?ledger=${ledger}`);
+  let first, again;
+  await eventually("a-1 has the seals", async () => (first = await receiptAt("a-1")).receipt);
+  // Without these two, the keys that are still in use are no quorum of that ledger's map.
+  for (const firm of ["c", "d"]) await it.replaceKey(firm, `${firm}-1`, `${firm}-1`, `${firm}-new`, "a-1");
+
+  // A start ends a segment of the log, which can be pruned two checkpoints later.
+  await it.stop("a-1");
+  it.configure("a-1", pruning);
+  it.start("a-1");
+  await it.untilVoting("a-1");
+  const { applied } = await it.info("a-1");
+  for (let more = 0; existsSync(it.path("a/a-1/data/store/log-00000001")); more += 20) {
+    assert.ok(more < 5_000, "a-1 prunes nothing");
+    await eventually("ledgers close", async () => (await it.info("a-1")).applied > applied + more);
+  }
+  await it.kill("b-1");
+  await eventually("a new node has a receipt", async () => (again = await receiptAt("d-new")).receipt);
+  assert.equal(again.trust_map, first.trust_map);
+});
+
 // A node may happen to get those seals while it catches up.
 knownBug(1025, test, { racy: true })("a node that cannot get the seals of retired keys still gives a receipt", async (t) => {
   const it = await Firms.found(t, 45, allNeed(3, ["a", "b", "c", "d"]), { ledgerMs: 100 });

@@ -56,6 +56,28 @@ impl Recall {
         }
     }
 
+    /// Whether it asks for seals that have left the folder. Those of retired keys cannot be made again.
+    pub fn needs_archive(&self, history: &dyn History) -> bool {
+        matches!(self.message, Message::WantSeals(it) if history.is_only_archived(it) == Ok(true))
+    }
+
+    /// A second answer, for one that [`Recall::needs_archive`]. It may wait long, and its failure must not stop the replica.
+    pub fn read_archived(self, history: &dyn History) -> Result<Recalled, StorageError> {
+        let mut records = Vec::new();
+        for &sequence in &self.ledgers {
+            records.push(Record {
+                sequence,
+                header: history.header(sequence)?,
+                seals: history.seals(sequence)?,
+                ..Record::default()
+            });
+        }
+        Ok(Recalled {
+            records: Ok(records),
+            recall: self,
+        })
+    }
+
     fn read_one(&self, history: &dyn History, sequence: u64) -> Result<Record, StorageError> {
         let mut record = Record {
             sequence,
