@@ -258,7 +258,9 @@ impl World {
         {
             return Ok(());
         }
-        let sequence = self.rng.within(1..=self.machines[at].record.closed);
+        // A node that has only just replayed all its ledgers has none on its disk yet.
+        let last = self.machines[at].record.closed.max(1);
+        let sequence = self.rng.within(1..=last);
         let (header, roster, node) = (
             self.chain.headers[sequence as usize].clone(),
             self.roster.clone(),
