@@ -10,4 +10,7 @@
 
 **What it costs, and what is left.** Before they recover, the firms must end the restarts of stopped nodes. A node still answers reads from its own chain if it was only cut off, and meets no stopped node that is restarted within the hour, or if no stopped node holds rival seals as early as its tip.
 
-**The test.** `tests/operating/a-node-shows-only-the-present-chain.test.js`.
+**Weighed for what is left, and not built.** After the hour, a stopped node could still tell peers whose last ledger is as old as the fork. But a node that is replaying the chain which the firms kept looks the same, and would be stopped for good.
+And a node that meets no stopped one hears just what it hears in a plain stall, in which reads are promised.
+
+**The test.** `tests/operating/a-node-shows-only-the-present-chain.test.js`. Its case of a node that meets no stopped one is expected to fail.

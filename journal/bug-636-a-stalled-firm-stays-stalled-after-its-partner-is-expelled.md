@@ -19,5 +19,8 @@ and still demanded a quorum's seals. In the simulator the firm then came back, a
 E hears the same in both. In the second, E and P are intertwined, so they are promised the same ledgers. That is the very protection for which E chose P. A rule that goes on in the first run forks E in the second.
 Only a signature of E's or P's own admin tells them apart. One case is left to try: an expulsion that E's admin has itself signed.
 
+**What the operator is told.** The status used to say only `waiting for centre-1`, as in a stall of the whole network. It now also names the validators that have `gone ahead`, and says which edit frees the firm.
+`/v1/node` has them in `slot.left_behind_by`. That is no mend, and the list is only those peers' word. The last test of `tests/operating/a-node-shows-only-the-present-chain.test.js` follows the advice, and failed before.
+
 **The tests.** `tests/open-bugs/ledger/bug_636_a_stalled_firm_stays_stalled_after_its_partner_is_expelled.py` is expected to fail.
 `a_stalled_firm_goes_on_without_an_expelled_partner_once_its_own_admin_agrees`, in `sim`, has the way out.

@@ -69,7 +69,7 @@ test("in a network of four firms that need three", async (t) => {
   await it.pay(3);
   const { applied } = await it.info("a-1");
   await it.kill(...quorum);
-  copy(it.nodes["a-1"].dir, "unaware");
+  quorum.forEach((name) => copy(it.nodes[name].dir, `unaware-${name}`));
   quorum.forEach((name) => copy(`image-${name}`, it.nodes[name].dir));
   await runUntil(quorum, applied + 30);
   const receipt = ({ id }) => it.run(`archive receipt archive-d-1 ${id} --network ${it.network} --firm d`);
@@ -90,9 +90,19 @@ test("in a network of four firms that need three", async (t) => {
   });
 
   await t.test("a node that missed the proof of a fork gets it from one that has stopped", async () => {
-    copy("unaware", it.nodes["a-1"].dir);
+    copy("unaware-a-1", it.nodes["a-1"].dir);
     it.start("a-1");
     await untilFork("a-1", ["d-1"]);
+  });
+
+  // A machine that stands still for 3 s has the node refuse reads for that reason.
+  await knownBug(545, t.test.bind(t), { racy: true })("a stalled node that meets no stopped one shows nothing of its chain", async () => {
+    await it.kill(...all);
+    quorum.forEach((name) => copy(`unaware-${name}`, it.nodes[name].dir));
+    await runUntil(quorum, applied);
+    await it.kill("b-1", "c-1");
+    await eventually("it has stalled", async () => (await it.info("a-1")).slot?.open_ms > 5_000);
+    assert.ok(!(await comesTrue(async () => (await it.get("a-1", "/v1/ledgers/latest")).header)));
   });
 });
 
@@ -108,4 +118,13 @@ test("a node of a chain that a restart gave up does not stop the survivors", asy
   const hasStopped = () => STAYING.some((name) => it.log(name).includes("the ledger has forked"));
   assert.ok(!(await comesTrue(hasStopped, 8_000)), "a survivor has stopped");
   await it.pay();
+});
+
+test("a firm that the others have left behind is told whom it waits for, and what to do", async (t) => {
+  const it = await Firms.found(t, 44, { ...allNeed(3, ["a", "b", "c", "d"]), e: "4 of a,b,c,d,f", f: "3 of a,b,c,d" }, { ledgerMs: 100 });
+  await it.kill("d-1", "f-1");
+  const advice = /waiting for .*d-1.*\ngone ahead +3: a-1, b-1, c-1\nwhat to do .*--rely-on/;
+  await eventually("its status says so", async () => advice.test(await it.status("e-1")));
+  await it.propose("e", '--rely-on "3 of (a, b, c, d)"');
+  await it.untilVoting("e-1");
 });

@@ -21,6 +21,9 @@ pub const STALL_MS: u64 = 5_000;
 const CLOCK_TOLERANCE_MS: u64 = 2_000;
 const OVERRIDE_PRICE: &str = "its firm may then vote twice, which spends one firm of the charter's rollback_margin, or of its \
                               safety_margin if none of that is left; tell the other firms first";
+const LEFT_BEHIND_ADVICE: &str = "it follows those only with the partners that its firm relied on at this ledger, even if one was \
+                                  expelled since; if that one is gone for good, send the firm's new quorum set through a node that is \
+                                  ahead: `trellis trust propose --rely-on ... --node URL`";
 /// Longer lists of those who are well are only counted.
 const MAX_NAMES: usize = 16;
 
@@ -152,6 +155,11 @@ impl Report {
         ];
         if !self.healthy && !slot.waiting_for.is_empty() {
             lines.push(("waiting for", slot.waiting_for.join(", ")));
+            let is_stuck = slot.open_ms > STALL_MS && self.status.stage != Stage::CatchingUp;
+            if is_stuck && !slot.left_behind_by.is_empty() {
+                lines.push(("gone ahead", counted(&slot.left_behind_by)));
+                lines.push(("what to do", LEFT_BEHIND_ADVICE.into()));
+            }
         }
         if let Some(id) = self.status.restart {
             lines.push((

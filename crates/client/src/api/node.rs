@@ -194,6 +194,10 @@ pub struct SlotStatus {
     pub open_ms: u64,
     /// Whose statement it lacks for its next step; while starting, whose recovery response.
     pub waiting_for: Vec<String>,
+    /// Linked validators that say that they are more than a window of ledgers further. If the node is stuck, the network
+    /// has then probably gone on without it.
+    #[serde(default)]
+    pub left_behind_by: Vec<String>,
     /// Set while the slot is stuck and the node is silent in it because it lost its vote journal. If no other validator
     /// can be brought back, this is the value to give the setting of the same name.
     /// An override spends one firm of the charter's `rollback_margin`, or of its `safety_margin` if none of that is left.

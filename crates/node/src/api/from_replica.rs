@@ -42,6 +42,7 @@ pub(super) fn slot(slot: replica::SlotStatus) -> SlotStatus {
         leader: slot.leader,
         open_ms: slot.open_ms,
         waiting_for: slot.waiting_for,
+        left_behind_by: slot.left_behind_by,
         override_amnesia_from: slot.override_amnesia_from,
     }
 }

@@ -362,6 +362,7 @@ impl Consensus {
             leader: Some(roster.node(open.leader()).name.clone()),
             open_ms: view.now.steady_ms.saturating_sub(open.schedule.due_ms),
             waiting_for: roster.names(&self.waiting_for(view)),
+            left_behind_by: view.roster().names(&view.beyond_our_window()),
             override_amnesia_from: None,
             cannot_prove: None,
         }

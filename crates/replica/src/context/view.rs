@@ -161,6 +161,11 @@ impl<'a> View<'a> {
         (others | self.membership.only_me()) & self.roster().validators()
     }
 
+    /// The validators that say that they have closed a ledger after all our open slots.
+    pub fn beyond_our_window(&self) -> NodeSet {
+        self.peers.at_least(self.tip() + self.window() + 1) & self.roster().validators()
+    }
+
     /// The nodes that say that they can run the version of the protocol after the one in force.
     pub fn upgraded(&self) -> NodeSet {
         let next = self.charter().protocol.saturating_add(1);

@@ -84,6 +84,9 @@ pub struct SlotStatus {
     pub open_ms: u64,
     /// Whose statement it lacks for its next step; while starting, whose recovery response.
     pub waiting_for: Vec<String>,
+    /// Linked validators that say that they are more than a window of ledgers further. If the node is stuck, the network
+    /// has then probably gone on without it.
+    pub left_behind_by: Vec<String>,
     /// Set while the slot is stuck and the node is silent in it because it lost its vote journal. If no other validator
     /// can be brought back, this is the value to give the setting of the same name.
     pub override_amnesia_from: Option<u64>,
