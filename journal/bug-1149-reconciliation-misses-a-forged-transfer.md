@@ -20,4 +20,4 @@ Books of 0.2.0 get their checksum when a gateway starts. A forger could delete i
 
 **What it costs.** Two statements in each save, and two keyed hashes for each balance that it changes. That has not been timed. Reconciliation reads every balance, which the page does only for up to 100,000 addresses.
 
-**The tests.** "reconciliation finds money that was moved" and the next, in `tests/gateway/view_key.test.js`.
+**The tests.** "reconciliation finds money that was moved" and the next two, in `tests/gateway/view_key.test.js`. The one for what is left is expected to fail.

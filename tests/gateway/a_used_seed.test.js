@@ -5,6 +5,7 @@ import { rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
+import { knownBug } from "../known_bugs.js";
 import { DirectPayer } from "./direct_payer.js";
 import { Firm, http } from "./firms.js";
 import { LyingNode } from "./lying_node.js";
@@ -75,13 +76,13 @@ test("nor after an import that sweeps nothing", async () => {
   assert.equal(await pay("old"), "stale_key");
 });
 
-test("one who is created while no node gives its history is checked once a node does", async () => {
+test("one who is created while no node gives its history is checked once a node does", async (t) => {
   const node = await LyingNode.before(site, network.nodes[0]);
   node.lie = { history: () => "nothing" };
   const { firm, pay } = await firmWithAPast("west", { nodes: [node.url] });
   const prefix = async () => (await firm.call("GET", "/v1/status")).key_prefix;
   await firm.addCustomer("spender", {}, { USD: "1" });
-  assert.equal(await prefix(), "");
+  await knownBug(330, t.test.bind(t))("no old key pays meanwhile", async () => assert.equal(await pay("older"), "stale_key"));
   await whileStopped(firm, () => (node.lie = {}));
   await eventually("the books have a prefix", prefix);
   assert.equal(await pay("old"), "stale_key");

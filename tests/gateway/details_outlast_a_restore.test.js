@@ -10,7 +10,7 @@ import { startPair } from "./failover.js";
 import { Firm } from "./firms.js";
 import { beneficiaryOf, person } from "./partner_firms.js";
 import { Site, eventually, run, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
-import { SETBACKS, imageOf, loseSpare, whileStopped } from "./setbacks.js";
+import { SETBACKS, cloneOf, imageOf, loseSpare, whileStopped } from "./setbacks.js";
 
 const PHONE = "+254700000001";
 const usd = (from, to, amount, more) => ({ from, to, amount, asset: "USD", ...more });
@@ -325,6 +325,22 @@ describe("with a spare copy", { concurrency: 3 }, () => {
       assert.deepEqual(answers.map((it) => it.code ?? it.status), ["declined", "confirmed"]);
     });
   }
+
+  knownBug(1303, test)("the same details, sent again to a copy and then to the original, decline no held remittance", async (t) => {
+    const { north, east } = await open(t);
+    const [copy, details] = [await cloneOf(north, "copy"), { name: "Ann Lee", phone: PHONE }];
+    await north.addCustomer("ann", details);
+    const order = ["/v1/remittances", usd("eve", PHONE, "60", { firm: "north" }), { key: "held" }];
+    await eventually("it is held", async () => (await east.send("POST", ...order)).body.code === "held");
+    copy.gateways[0].start();
+    for (const firm of [copy, north]) {
+      await eventually("it has noted the loss", async () => (await firm.database.query("SELECT 1 FROM lost_details")).length);
+      await eventually("it has the details again", () => firm.addCustomer("ann", details));
+    }
+    const { id } = await east.receiver.expect("review.held", () => true);
+    await eventually("it is allowed", () => east.call("PUT", `/v1/reviews/${id}/decision`, { allow: true }, { token: east.tokensWithout.pay }));
+    assert.equal((await east.settle(...order)).status, "confirmed");
+  });
 
   for (const [kind, startDatabase] of Object.entries({ SQLite: sqliteFile, PostgreSQL: startPostgres })) {
     test(`on ${kind}, an erasure leaves no byte in any twin's copy, and a restore brings back all else`, async (t) => {

@@ -5,6 +5,7 @@ import { readFile, readdir, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
+import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { Site, run, sqliteFile, startNetwork, trellis } from "./processes.js";
 import { whileStopped } from "./setbacks.js";
@@ -57,6 +58,11 @@ test("reconciliation finds money that was moved between two customers, with entr
   await forge(north, 1);
   const { exitCode } = await north.reconcile().finally(() => forge(north, -1));
   assert.deepEqual([exitCode, (await north.reconcile()).exitCode], [1, 0]);
+});
+
+knownBug(1149, test)("so it does if the checksum is deleted on the books' first day", async () => {
+  await forge(north, 1).then(() => north.database.execute("DELETE FROM balance_checksum"));
+  assert.equal((await north.reconcile().finally(() => forge(north, -1))).exitCode, 1);
 });
 
 test("neither a later payment nor deleting the checksum hides that, and a rebuild mends it", async () => {
