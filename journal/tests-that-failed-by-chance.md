@@ -96,11 +96,11 @@ CI failed `a quote that cannot be used does not win`: the dearer honest desk had
 A desk whose last ledger is over a second old waits for a new one before it quotes (bug 312). Asked by name after a second of rest, it took 56 to 87 ms, and 1.7 to 2.8 s with slow syncs.
 A comparison gives desks 1 s and then takes the first answer, so the dearer desk won 4 of 8. The case that failed in CI comes right after a test that lets the network rest for just that second.
 
-The gateway did what its guide says, and the guide now names this consequence. A longer wait would only move the limit, and would let a silent desk hold up every quote for that long.
+A user could meet that too: it is [bug 1420](bug-1420-a-slow-ledger-cost-the-best-price.md). A comparison still ends after 5 s, so the test was also staged anew.
 
 | Test | Shown by | Cause | Now |
 | --- | --- | --- | --- |
-| Three of `best_quote` | Syncs of 60 to 170 ms | As above | Each honest desk is first asked by name, and a front hands that very quote in to the comparison at once. No ledger or sync of a desk's is left within the second |
+| Three of `best_quote` | Syncs of 60 to 170 ms | As above | Each honest desk is first asked by name, and a front hands that very quote in to the comparison at once. No ledger or sync of a desk's is left within the comparison |
 | `a quote holds when the rate moves…` | The same, on both databases | Its quotes lasted 12 s, and had to outlast a change of rate and a remittance | They last 60 s, the most that a desk gives. It costs the file 96 s of waiting |
 | `nor does a link that hangs spend a key…` | Syncs of 150 to 300 ms | Its transfer lasts 8 s, and is cancelled when half of what is left has gone. If the initiation and the cancellation each take 2.7 s, it lapses first, and `expired` is the right answer. With a lifetime above the 10 s of silence, the test would no longer reach that rule | `skipSyncs` |
 | `it pays within 5 s of a promotion…`, `twins pay through PgBouncer…` | Syncs of 60 to 170 ms, on a busy machine | Ledgers took longer than their limits | `skipSyncs` |
@@ -114,3 +114,14 @@ The gateway did what its guide says, and the guide now names this consequence. A
 
 `skipSyncs` runs a file's programs under `eatmydata`. A killed process loses nothing that it has written, synced or not, and none of these tests cuts the power, so no assertion or limit changed.
 It takes the disk out of their timing, but not the processor: they can still fail on a machine that gives a process no time for seconds. The campaigns of faults keep their syncs.
+
+### A campaign that gave up waiting until "north has nothing pending"
+
+It did so in 2 of 2 runs on four very busy cores. North's webhooks had timed out for nine minutes. About 400 were left, after 10 to 20 attempts each, and their pauses had grown to the documented ten minutes.
+The test waits five. The gateway was right, and the test's receiver was too slow. It shared its event loop with the campaign, and Node accepts one connection in each turn of that loop: we measured 127 turns for 128 connections.
+A gateway gives up after 10 s and connects anew, so once turns take 80 ms, the queue never ends. The receiver now takes its connections in a thread of its own. No limit changed.
+
+### What is left
+
+With a load average of 600, or a disk that hangs, ledgers stop for over 10 s, and any test's first `PUT` can get `try_later`. We added no retries for that.
+`campaign.js --spare 1` keeps the spare copies through restores. Its first run found [bug 1421](bug-1421-an-expired-remittance-got-its-payees-name.md).

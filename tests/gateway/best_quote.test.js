@@ -28,7 +28,7 @@ const desks = async () => (await north.call("GET", "/v1/desks")).desks;
 const passedOver = async () => (await desks()).filter((it) => it.passed_over_until_ms).map((it) => it.firm);
 const untilAllAreKnown = () => eventually("north has all prices", async () => (await desks()).filter(({ rates }) => rates.length).length === 3);
 
-/** A desk may need a ledger before it quotes, and a slow disk stretches that beyond the second that a comparison gives it. So each
+/** A desk may need a ledger before it quotes, and a slow disk stretches that beyond the time that a comparison gives it. So each
  * honest desk is first asked by name, which has no such limit, and its front hands that very quote in to the comparison. */
 async function quote(trade = TRADE) {
   for (const desk of ["east", "south"]) {

@@ -93,6 +93,20 @@ test("a webhook that went out before its payee's name came never changes, and th
   assert.deepEqual(north.receiver.faults, []);
 });
 
+test("a remittance that has expired names no payee, so a name that comes late changes nothing (bug 1421)", async (t) => {
+  const [ended, [gateway]] = [gate(), north.gateways];
+  t.after(() => ended.open());
+  t.mock.method(toSouth, "handle", (envelope, passOn) => (envelope.message.includes("offer") ? ended.then(passOn) : passOn()));
+  sendOnce("lapsed").catch(() => {});
+  const named = async () => (await north.call("GET", "/v1/payments?search=lapsed")).payments.find(beneficiaryOf);
+  const { id, expires_ms } = await eventually("the payee is named", named);
+  await gateway.kill();
+  await eventually("it has expired", () => Date.now() > expires_ms);
+  gateway.start();
+  const told = await north.receiver.expect("payment.expired", (it) => it.id === id);
+  assert.deepEqual([beneficiaryOf(told), await north.settle("/v1/remittances", EXCHANGE, { key: "lapsed" })], [undefined, told]);
+});
+
 test("an exchange is paid although the payee's firm screens for longer than the desk's authorization lasts", async (t) => {
   t.mock.method(east.receiver, "screen", ({ type }) => sleep(type === "remittance.proposed" ? SLOW_SCREENING_MS : 0, { verdict: "allow" }));
   let tries = 0;

@@ -112,7 +112,11 @@ fn show_order(
     let (kind, firm, refund_of) = kind_of(&order.to);
     let details_lost =
         order.details.is_some() && told.as_ref().is_none_or(|it| it.is_partly_erased);
-    let told = told.unwrap_or_default();
+    let mut told = told.unwrap_or_default();
+    // The payee's firm may name the payee after the expiry has been reported, and that must not change what was said.
+    if let (Status::Expired, Some(record)) = (progress.status, &mut told.ivms101) {
+        record.beneficiary = None;
+    }
     let mut payment = Payment {
         idempotency_key: Some(order.key.text.to_string()),
         kind,

@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use tokio::time::{Instant, sleep};
+
 use super::Remittances;
 use super::polling::poll;
 use crate::clock::now_ms;
@@ -31,7 +33,7 @@ impl Remittances {
                 || unavailable(&desk, "its quote expires too soon, or is for another firm");
             is_usable.then_some(quote).ok_or_else(unusable)
         };
-        let answers = poll(desks, ask, PATIENCE, |desk, _| is_trusted(desk)).await;
+        let answers = poll(desks, ask, self.time_to_quote(), |desk, _| is_trusted(desk)).await;
         let quotes = answers.iter().filter_map(|(_, it)| it.as_ref().ok());
         // One side is fixed, so the other decides. A tie goes to the default desk, or else by lot.
         let best = quotes.max_by_key(|it| {
@@ -48,6 +50,15 @@ impl Remittances {
             let none = || ErrorCode::NoQuote.because("no partner is known to run a desk");
             errors.max_by_key(|it| it.retry).unwrap_or_else(none)
         })
+    }
+
+    /// A desk may need a ledger before it quotes. So one that has not answered in time gets until this gateway has seen a ledger
+    /// too. That may be the very same one, and the slower it was, the later the desk may have it.
+    async fn time_to_quote(&self) {
+        sleep(PATIENCE).await;
+        let began = Instant::now();
+        let _ = self.books.await_the_present().await;
+        sleep(began.elapsed()).await;
     }
 
     pub(super) fn least_quote_life_ms(&self) -> u64 {

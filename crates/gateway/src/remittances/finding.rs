@@ -52,7 +52,12 @@ impl Remittances {
                 .find(&firm, phone, sender)
                 .await
         };
-        sum_up(poll(firms, ask, PATIENCE, |_, found| found.is_some()).await)
+        sum_up(
+            poll(firms, ask, tokio::time::sleep(PATIENCE), |_, found| {
+                found.is_some()
+            })
+            .await,
+        )
     }
 
     /// That of the customer, if any, whose share of a partner's allowance a look-up uses.

@@ -1,6 +1,7 @@
 //! Asking several partners at once, so that a slow one holds nothing up and a quick one shuts nobody out.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
@@ -10,26 +11,32 @@ use tokio::time::{Instant, timeout_at};
 use crate::error::Reply;
 use crate::partners::unavailable;
 
-/// How long it waits while no answer will do.
+/// How long it waits at most.
 const LONGEST: Duration = Duration::from_secs(5);
 
-/// Gives each firm's answer, in order. All get the whole of `patience`, and more only until one has given an answer that `will_do`.
+/// Gives each firm's answer, in order. All get until `patience` ends, and more only until one has given an answer that `will_do`.
 pub async fn poll<T, F: Future<Output = Reply<T>>>(
     firms: Vec<String>,
     ask: impl Fn(String) -> F,
-    patience: Duration,
+    patience: impl Future<Output = ()>,
     will_do: impl Fn(&str, &T) -> bool,
 ) -> Vec<(String, Reply<T>)> {
     let (began, mut waiting) = (Instant::now(), FuturesUnordered::new());
     for (place, firm) in firms.iter().enumerate() {
         waiting.push(ask(firm.clone()).map(move |answer| (place, answer)));
     }
-    let (mut answers, mut wait) = (HashMap::new(), LONGEST);
-    while let Ok(Some((place, answer))) = timeout_at(began + wait, waiting.next()).await {
-        if answer.as_ref().is_ok_and(|it| will_do(&firms[place], it)) {
-            wait = patience;
+    let (mut answers, mut has_one, mut is_patient) = (HashMap::new(), false, true);
+    let mut patience = pin!(patience);
+    while is_patient || !has_one {
+        tokio::select! {
+            biased;
+            next = timeout_at(began + LONGEST, waiting.next()) => {
+                let Ok(Some((place, answer))) = next else { break };
+                has_one |= answer.as_ref().is_ok_and(|it| will_do(&firms[place], it));
+                answers.insert(place, answer);
+            }
+            () = &mut patience, if is_patient => is_patient = false,
         }
-        answers.insert(place, answer);
     }
     let with_answer = |(place, firm): (usize, String)| {
         let late = || Err(unavailable(&firm, "it did not answer in time"));
@@ -54,7 +61,8 @@ mod tests {
             Instant::now(),
             firms.iter().map(|it| it.to_string()).collect(),
         );
-        let answers = poll(firms, ask, Duration::from_secs(1), |_, _| true).await;
+        let patience = tokio::time::sleep(Duration::from_secs(1));
+        let answers = poll(firms, ask, patience, |_, _| true).await;
         let heard = answers.into_iter().filter_map(|(_, it)| it.ok()).collect();
         (heard, began.elapsed().as_millis())
     }
