@@ -119,7 +119,7 @@ It takes the disk out of their timing, but not the processor: they can still fai
 
 It did so in 2 of 2 runs on four very busy cores. North's webhooks had timed out for nine minutes. About 400 were left, after 10 to 20 attempts each, and their pauses had grown to the documented ten minutes.
 The test waits five. The gateway was right, and the test's receiver was too slow. It shared its event loop with the campaign, and Node accepts one connection in each turn of that loop: we measured 127 turns for 128 connections.
-A gateway gives up after 10 s and connects anew, so once turns take 80 ms, the queue never ends. The receiver now takes its connections in a thread of its own. No limit changed.
+A gateway gives up after 10 s and connects anew, so once turns take 80 ms, the queue never ends. The receiver now takes its connections in a thread of its own. No limit changed, and 2 of 2 runs on the same cores passed.
 
 ### What is left
 
