@@ -11,3 +11,6 @@
 **What it costs, and what is left.** A change of the map waits for up to one more write. The second case remains for a node whose lost vote was itself its first after a long replay, and that then replays as far again and restarts without signing.
 
 **The test.** `the_proof_of_a_change_has_no_vote_that_the_journal_lacks` and `nor_can_it_after_a_long_replay_and_a_second_start`, in `sim`.
+
+**An attempt at what is left, which was undone.** A node closed the slot of its first vote after a long silence only once that vote was durable. But the fault could not be staged without that rule either.
+In ten simulated runs with syncs of 200 ms, power failed 200 to 830 ms after such a vote, and no log held a certificate with it before the journal did.

@@ -18,3 +18,6 @@ Sending a lagging author's last statements to every partner was rejected. It bri
 
 **What it costs, and what is left.** Up to two summaries a second for a stuck peer that lacks some of its links, and nothing for nodes that are merely down. A summary names only validators, so past the first relay this way does not lead through watchers.
 The slow slots of seed 7304269 are not mended.
+
+**The case of the watchers has been staged.** With two watchers in a row between two laggards that need each other, one stayed at ledger 8 of 65 for two minutes. It caught up once the first relay also named the watchers that it does not hear.
+That change moves drawn runs, and has not been through their campaign, so it is not in yet.

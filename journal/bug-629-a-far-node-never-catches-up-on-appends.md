@@ -13,3 +13,5 @@
 **What is left.** On a machine with three to five times as much work as cores, the first case failed three times of three, and its control passed. The node serves again within 20 s, but then swings between 30 and 70 ledgers behind,
 voting only now and then. In one run it got level after 35 s. The likely cause is that a round of replay asks for headers, seals and bodies one after another, and more than three windows of ledgers close meanwhile.
 A simulated node at the same distance, with 33 small ledgers a second, gets level in under 5 s, so it takes the large bodies too. Asking for the next headers during a replay is left to try. No test is expected to fail for this, since the only staging depends on the machine's load.
+
+At `b1076c98` the first case passed once, but the machine was so busy that it offered only 2.2 MB/s, which shows nothing. Two changes were written and taken out unmeasured: fetching bodies while the seals are awaited, and three times as many requests for each peer.

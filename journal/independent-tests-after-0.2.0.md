@@ -28,7 +28,7 @@ Five of the 21 were false alarms: its clients never decided the credits that a r
 
 ## Leads that nobody has followed
 
-- Bug 823 probably also follows from a plain disk budget, once 65,536 headers are pruned.
+- Bug 823 probably also follows from a plain disk budget, once 65,536 headers are pruned. By reading, it does so only while the archive is down: a pruned header is read in the background, and the next request is answered. That was not staged.
 - Some replies of gateways took over 21 s on starved processors. Only those in a stall were traced (1007).
 - Bug 335 may come back if an existing customer becomes the reserve.
 - A cancelled funding stays `paying` at the issuer until a person decides its review.
