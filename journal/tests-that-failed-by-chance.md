@@ -101,7 +101,7 @@ A user could meet that too: it is [bug 1420](bug-1420-a-slow-ledger-cost-the-bes
 | Test | Shown by | Cause | Now |
 | --- | --- | --- | --- |
 | Three of `best_quote` | Syncs of 60 to 170 ms | As above | Each honest desk is first asked by name, and a front hands that very quote in to the comparison at once. No ledger or sync of a desk's is left within the comparison |
-| `a quote holds when the rate moves…` | The same, on both databases | Its quotes lasted 12 s, and had to outlast a change of rate and a remittance | They last 60 s, the most that a desk gives. It costs the file 96 s of waiting |
+| `a quote holds when the rate moves…` | The same, on both databases | Its quotes lasted 12 s, and had to outlast a change of rate and a remittance | They last 28 s. From 30 s on, the file would no longer reach the rule that shortens the least life of a quote |
 | `nor does a link that hangs spend a key…` | Syncs of 150 to 300 ms | Its transfer lasts 8 s, and is cancelled when half of what is left has gone. If the initiation and the cancellation each take 2.7 s, it lapses first, and `expired` is the right answer. With a lifetime above the 10 s of silence, the test would no longer reach that rule | `skipSyncs` |
 | `it pays within 5 s of a promotion…`, `twins pay through PgBouncer…` | Syncs of 60 to 170 ms, on a busy machine | Ledgers took longer than their limits | `skipSyncs` |
 | `a copy that has waited out another's transfer…` | The same | It got `try_later`, which is what a gateway says once 3 s without a ledger look like a stall | `skipSyncs` |

@@ -19,8 +19,8 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
     // North sends, east receives, and south is the desk. West's certificate is signed by another firm's admin key.
     before(async () => {
       site = await Site.open();
-      // Quotes then last their full minute. One must outlast several ledgers, however slow those are.
-      network = await startNetwork(site, { charter: { max_lifetime_ms: 120_000 } });
+      // Quotes then last 28 s. One must outlast several slow ledgers, and under 30 s the charter still decides how long is enough.
+      network = await startNetwork(site, { charter: { max_lifetime_ms: 56_000 } });
       const open = (name) => (kind === "SQLite" ? sqliteFile(site, name) : startPostgres(site, `${name}-postgres`));
       const firm = async (name, options) => new Firm(site, network, name, await open(name), options);
       const firms = await Promise.all([
