@@ -553,14 +553,61 @@ The reader found the verdicts true, with these remarks. Those on `797d7a88`, `f3
 - The test of bug 146 is as strict on the node, but its seeds were changed after an unwanted result.
 - Of the node's other tests, `an_archive_that_is_slow_or_hangs…` is stricter on workers, but no longer shows that the waiting requests get an answer. The rest are as strict or stricter.
 
-After that reading, the response in `a_request_is_answered_and_it_and_its_response_are_passed_on_for_one_hop` got the nonce of its request, as every true one has. A relay now returns no other. The assertions are the same, and nobody else has checked this.
+After that reading, the response in `a_request_is_answered_and_it_and_its_response_are_passed_on_for_one_hop` got the nonce of its request, as every true one has. A relay now returns no other. The assertions are the same.
 
 Since [bug 1200](bug-1200-an-upgrade-kept-a-rollback-margin-of-0.md), real validators refuse more edits below protocol 3 than the simulator's do. Those keep the former check, `run_by_charter_alone`, so that
 runs still reach tight maps. No run has moved for it, and only a test of real processes covers the new rule.
 
 ## Reads that a node confirms
 
-A read now needs a node's word that the books are not behind (bug 537), which changed two more tests. **Nobody else has checked these.**
+A read now needs a node's word that the books are not behind (bug 537), which changed two more tests. The next section has their verdicts.
 
 - The twin in `new_assets.test.js` had no node. It now has one that names its last ledger, and answers nothing else. The assertions are the same.
 - Under its third lie, the trial `gateway-liar` wanted the balances from before a confirmed deposit. It now wants `try_later`, as `seals.test.js` does. Books that had believed the lie would answer.
+
+## From `1c841369` to `ca9baec9`
+
+These verdicts are model-labelled. The reader wrote none of the changes, read their diffs, and ran nothing. New tests, the deleted scripts of open bugs and most tests inside source files were not read.
+
+### Looser
+
+| Commit | Test | What it no longer catches | The smallest repair |
+| --- | --- | --- | --- |
+| `d407c3e8` | `skipSyncs` in `databases`, `webhooks`, `slow_partners`, `a_partner_hangs` and `tutorial`, which had failed with slow syncs. Also in `lies_cost_little`, `decisions`, `directory`, `the_right_payee` and `partners_in_the_present`, which had not | More syncs on a timed path, such as the 5 s of a failover. A lease that is renewed late behind commits. Races whose window is a commit. It applies to the untimed tests of those files too | Skip syncs only where a probe finds the disk slow |
+| `d407c3e8` | `best_quote` | A real desk that answers a comparison too late, since a front answers for it | See `f3b6b219` below |
+| `d407c3e8` | `api`, with a lifetime of 120 s | A fault in the rule that a short lifetime lowers a quote's least life | Made in `ca9baec9` |
+| `f074f735` | The receipt of bug 1025, in `a-snapshot-hides-no-change` | Any wrong reply, since a `racy` mark passes either way. The old form expected a fallback that was taken out | Outside the mark, require `try_later` or the payment's own map |
+| `afd8ce72` | The start from a snapshot, in the same file | A node that seldom uses a snapshot, since it is wiped again until it does | Allow three tries |
+| `b1d297eb` | `lost_and_replaced_keys` | A recovery that the command drafts without the sponsor, sends unsigned, or signs without showing the new holder | Put the three assertions back |
+| `b1d297eb` | `a_quorum_replaces_a_lost_key` | That a lost key cannot be replaced once the sponsor is expelled. The present key now signs in that test | Add that case, after a notice |
+
+### As strict or stricter
+
+| Commit | Test | Verdict |
+| --- | --- | --- |
+| `03e54419`, `23210616` | `seals`, and the trial `gateway-liar` | As strict. Books that believed the lie would answer, and the true balance is still required afterward |
+| `65e971cc`, `2ca6d84a`, `e3c57c5e` | A new certificate in `seals`, and the waits for a gateway with a false one | As strict. They follow the documented rule of `/ready` |
+| `23210616`, `b1076c98` | `new_assets` | As strict. The twin's node gives it no rulebook |
+| `0ae6cf61` | `treasury`, the campaign's check, and the trial of receipts | Stricter |
+| `03e54419` | `a-gateway-gives-no-answer-from-lost-ledgers`, `a-rebuild-loses-nothing-unsaid`, `books`, `restored` | Stricter |
+| `10683341`, `4145b437` | `liars_cannot_spend_what_others_need` | Stricter. The same 200 batches must now fill no disk |
+| `f28c1b40` | The trials `access` and `gateway-audit` | The first changes only its clean-up. The second is stricter, since it requires the cause |
+| `2765ff94`, `b631f46d` | The wallets' tests | As strict. The test of payments without the baton went with that mechanism, and three replace it |
+| `5bc64f14` | The simulator's oracles | Stricter, with the remarks under "The 18 that had been loosened" |
+| `c55b8c38` to `fe17fd32` | Voting despite amnesia | Its changes to tests, oracles and proofs were all undone |
+| `8a7f2e3b`, `b0bde778`, `6c66ac71`, `39e8d659` | Restores lose the spare copy too | As strict. They lose what they lost before |
+| `06a180b9`, `967742d6`, `dd80757f`, `d7e890ba` | A nonce, ports, a partner and a message | As strict |
+| `a616390a`, `ac072ae0`, `446ced5e` | More assertions | Stricter |
+| `aebfd35c`, `d407c3e8`, `9d83e703`, `94d59951` | The SDK's build, ports, midnight, the receiver's thread, and the campaign's new option | As strict |
+| `6fdaf06f`, `e116af06`, `a0a68295` | The tests of restores and rebuilds | Stricter. That of bug 1147 passes with the spare copy kept, and no longer shows that the counts go back without it |
+| `461db493`, `c1ec0b72` | The simulator's check of seals, and the copies in the test of forks | As strict |
+
+### The limits that `447f0b94` says have no fix
+
+| Bug | Verdict on the argument |
+| --- | --- |
+| 309 | Unsound. It shows that the gateway cannot tell whose the number was, and not that it must pay. It could decline |
+| 1145 | Unsound in the same way. A file that may be either could count as a removal |
+| 1065 | Unsound. An import could report no success until a gateway has its rows |
+| 1123 | Doubtful. The books cannot show the lack, but a gateway could wait for the operator's word |
+| 1062, 1120, 1127, 1128, and the stolen seed | Sound, given the promises of erasure and of rebuilding from the ledger |
