@@ -2,7 +2,7 @@
 
 use crate::error::ApiError;
 use crate::model::PayoutTerms;
-use crate::sheet::Row;
+use crate::sheet::{Row, Sheet};
 use crate::typed::{THOUSANDS_DIGITS, doubt_point};
 
 /// People write these even for an asset that has none.
@@ -16,16 +16,47 @@ pub fn of_terms(terms: &PayoutTerms) -> Option<ApiError> {
     as_sent.check_as_originator().err()
 }
 
-/// Why the cell at `place` may not be the amount that it seems. Its asset has that many `decimals`.
-pub fn of_amount(row: &Row, place: usize, decimals: u8, file_has_commas: bool) -> Option<String> {
-    let is_usual = decimals >= THOUSANDS_DIGITS && file_has_commas;
+/// Why the cell at `place` may not be the amount that it seems. Its asset has that `code`, and that many `decimals`.
+pub fn of_amount(
+    sheet: &Sheet,
+    row: &Row,
+    place: usize,
+    code: &str,
+    decimals: u8,
+) -> Option<String> {
+    let is_usual = decimals >= THOUSANDS_DIGITS && sheet.has_commas();
+    let follows_payee = place == sheet.key + 1;
     let point = doubt_point(&row.cells[place]).filter(|_| !is_usual);
-    point.or_else(|| doubt_comma(row, place, decimals))
+    point
+        .or_else(|| doubt_comma_after(row, place, decimals))
+        .or_else(|| doubt_comma_before(row, place, code, decimals).filter(|_| !follows_payee))
+}
+
+fn is_number(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit())
+}
+
+/// A row that lacks a cell still fills all columns if a comma splits its amount, whose first part then passes for that cell.
+fn doubt_comma_before(row: &Row, place: usize, code: &str, decimals: u8) -> Option<String> {
+    let earlier = place.checked_sub(1)?;
+    let (before, amount) = (&row.cells[earlier], row.after_comma(earlier)?);
+    let is_currency =
+        |it: char| matches!(it, '$' | ' ') || !(it.is_ascii() || it.is_alphanumeric());
+    let start = before
+        .trim_start_matches(code)
+        .trim_start_matches(is_currency);
+    let (whole, group) = (amount.split('.').next()?, usize::from(THOUSANDS_DIGITS));
+    let may_be_thousands = is_number(start) && start.len() <= group && whole.len() == group;
+    let may_be_cents = is_number(&start.replace(['.', ' '], ""))
+        && is_number(amount)
+        && amount.len() <= decimals.max(CENT_DIGITS).into();
+    (may_be_thousands || may_be_cents).then(|| {
+        format!("{before},{amount} may be one amount or two cells; write an amount with no comma, or put quotes around \"{before}\"")
+    })
 }
 
 /// Without quotes, `1,200.00` and `12,50` are each two cells.
-fn doubt_comma(row: &Row, place: usize, decimals: u8) -> Option<String> {
-    let is_number = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
+fn doubt_comma_after(row: &Row, place: usize, decimals: u8) -> Option<String> {
     let amount = Some(&row.cells[place]).filter(|it| is_number(it))?;
     let next = row.after_comma(place)?;
     // A currency or a dash may follow.

@@ -65,7 +65,7 @@ impl Payouts {
         while let Some(row) = sheet.next_as_written() {
             let goes_on = match row {
                 Ok(row) => {
-                    reading.note_doubt(&row, places, sheet.has_commas());
+                    reading.note_doubt(&sheet, &row, places);
                     reading.take(row.line, Ok(item_of(row.cells_at(places))))
                 }
                 Err(SheetError::Line(line, why)) => reading.take(line, Err(bad(why))),
@@ -125,16 +125,12 @@ impl<'a> Reading<'a> {
         })
     }
 
-    fn note_doubt(&mut self, row: &Row, places: [Option<usize>; 8], has_commas: bool) {
+    fn note_doubt(&mut self, sheet: &Sheet, row: &Row, places: [Option<usize>; 8]) {
         let [_, amount, _, payee_asset, min_received, ..] = places;
         let (assets, [payee_asset]) = (self.payouts.books.assets(), row.cells_at([payee_asset]));
         let of_amount = |place: Option<usize>, code| {
-            doubts::of_amount(
-                row,
-                place?,
-                assets.decimals(assets.id(code).ok()?),
-                has_commas,
-            )
+            let decimals = assets.decimals(assets.id(code).ok()?);
+            doubts::of_amount(sheet, row, place?, code, decimals)
         };
         let doubt = of_amount(amount, &self.file.terms.asset)
             .or_else(|| of_amount(min_received, payee_asset))
