@@ -179,6 +179,26 @@ test("reloading the page of a refund that waited does not order it again once it
   await eventually("it is paid", async () => (await left()) === "70.00");
 });
 
+for (const how of ["refused", "cancelled"]) {
+  test(`reloading the page of a redemption that waited does not place it again once it has been ${how}`, async (t) => {
+    const amount = `${700 + ++count}.00`;
+    const screening = t.mock.method(north.receiver, "screen", ({ data }) => ({ verdict: data.amount === amount ? "hold" : "allow" }));
+    const [page, order] = [await open(t, "treasury"), { ...redemption(), amount }];
+    await submit(page, "Place the order", order);
+    assert.match(await submit(page, "Place the order", order), /already been placed/);
+    const review = await north.receiver.expect("review.held", ({ proposal }) => proposal.amount === amount);
+    const placed = async () => (await north.call("GET", `/v1/treasury/orders?bank_reference=${order.bank_reference}`)).orders[0];
+    if (how === "refused") await north.call("PUT", `/v1/reviews/${review.id}/decision`, { allow: false }, { token: north.tokensWithout.pay });
+    else await north.settle(`/v1/treasury/orders/${(await placed()).id}/cancel`, {});
+    await eventually("it has ended", async () => ["failed", "cancelled"].includes((await placed()).status));
+    screening.mock.restore();
+    await page.reload();
+    assert.equal(await ordersLike(order), 1);
+    await submit(page, "Order it anew");
+    assert.equal(await ordersLike(order), 2);
+  });
+}
+
 test("orders of a stall show on their pages at both twins, and are paid once though they are ordered again", async (t) => {
   const [{ path, left }, order] = [await sale(), redemption()];
   const pagesAt = (gateway) => Promise.all([path, "treasury"].map((it) => open(t, it, { gateway })));

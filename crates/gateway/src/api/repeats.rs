@@ -3,13 +3,13 @@
 //! A key that names one showing of a page fails as soon as a person, or a browser after Back, fills in another showing with the
 //! same order. So here a key follows from what is ordered, and from how many like orders came before. The same order again
 //! gets the same key, from any tab, clerk or gateway, and the books pay a key once. The next key is given only on a page that
-//! lists the earlier orders, or once those have all ended unpaid, and no review has refused the last.
+//! lists the earlier orders, or once those have all ended unpaid, and nobody has stopped the last.
 
 use axum::response::Response;
 use maud::{Markup, html};
 use serde::Serialize;
 use serde_json::json;
-use trellis_books::records::{Answer, Review, ReviewState, Status};
+use trellis_books::records::{Answer, Reason, Review, ReviewState, Status};
 
 use super::extract::{Caller, IdempotencyKey};
 use super::forms::{Form, Posted};
@@ -39,7 +39,7 @@ enum Fate {
     Unknown,
     /// It has moved no money, and never will.
     Unpaid,
-    /// The same, since a review has refused it.
+    /// The same, since a review has refused it, its firm has cancelled it, or its issuer has rejected it.
     Refused,
     /// It has paid, or still may. This says when it was ordered, and how it stands.
     Made(Markup),
@@ -49,7 +49,7 @@ enum Fate {
 struct Series {
     unpaid: Vec<String>,
     made: Vec<(String, Markup)>,
-    /// The last one, if a review has refused that.
+    /// The last one, if that is [`Fate::Refused`].
     refused: Option<String>,
     next: String,
 }
@@ -126,7 +126,7 @@ impl Act {
         let another = form.posted.with("key", &next);
         let body = html! {
             @if made.is_empty() && refused.is_some() {
-                p.verdict role="status" { strong { "Nothing was ordered." } " A " a href="/office/reviews?state=refused" { "review" } " has refused that order." }
+                p.verdict role="status" { strong { "Nothing was ordered." } (self.refusal()) }
                 (another.button("Order it anew"))
             } @else if made.is_empty() {
                 p.verdict role="status" { strong { "Nothing was ordered." } " A like order came first, and has ended unpaid." }
@@ -139,6 +139,17 @@ impl Act {
             }
         };
         Ok(form.say(body, None).await)
+    }
+
+    fn refusal(&self) -> Markup {
+        match self {
+            Act::Refund { .. } => {
+                html! { " A " a href="/office/reviews?state=refused" { "review" } " has refused that order." }
+            }
+            Act::Treasury { .. } => {
+                html! { " The last order with that bank reference was cancelled, rejected or refused." }
+            }
+        }
     }
 
     async fn series(&self, api: &Api) -> Reply<Series> {
@@ -218,11 +229,14 @@ async fn fate_of_treasury_order(api: &Api, key: &str) -> Reply<Fate> {
     let found = api
         .books
         .treasury_order(api.books.keys().id_of_treasury_key(key));
-    let Some(it) = found.await?.map(|it| api.books.show_treasury_order(&it)) else {
+    let Some(order) = found.await? else {
         return Ok(Fate::Unknown);
     };
+    let it = api.books.show_treasury_order(&order);
     Ok(match it.status {
-        Rejected | Cancelled | Expired | Failed => Fate::Unpaid,
+        Rejected | Cancelled => Fate::Refused,
+        Failed if order.problem == Some(Reason::RefusedInReview) => Fate::Refused,
+        Expired | Failed => Fate::Unpaid,
         Placed | Paying | AwaitingIssuer | Completed => Fate::Made(html! {
             (time(it.created_ms)) " UTC: A " (words(it.kind)) " of " (money(&it.amount, &it.asset)) " with " (it.customer)
             ". Its status is " (words(it.status)) "."
