@@ -41,7 +41,7 @@ function seeded(seed) {
   return Object.assign(random, { pick: (items) => items[Math.floor(random() * items.length)] });
 }
 
-const prefixOf = (name) => `+${name.length}${name.charCodeAt(0)}`;
+const prefixOf = (name) => `+4${name.length}${name.charCodeAt(0)}`;
 const phoneOf = (firm, number) => `${prefixOf(firm.name)}${String(number).padStart(7, "0")}`;
 
 /** Three firms with two gateways each. With `sqlite`, one firm's share a file instead of a server. Each firm's first

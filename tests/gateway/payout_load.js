@@ -16,7 +16,7 @@ import { Site, sqliteFile, startNetwork, startPostgres } from "./processes.js";
 
 const { values } = parseArgs({ options: { rows: { type: "string", default: "50000" }, payees: { type: "string" }, database: { type: "string", default: "postgres" }, exchange: { type: "boolean" } } });
 const [count, each] = [Number(values.rows), Math.ceil(Number(values.payees ?? values.rows) / 3)];
-const phoneOf = (firm, number) => `+25${firm}${String(number).padStart(9, "0")}`;
+const phoneOf = (firm, number) => `+25${firm}7${String(number).padStart(8, "0")}`;
 
 async function timed(what, work) {
   const [began, result] = [performance.now(), await work()];

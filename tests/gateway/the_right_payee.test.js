@@ -3,7 +3,6 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
-import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { beneficiaryOf, frontOf, gate, outcome, person, speakAs, stallScreening } from "./partner_firms.js";
 import { rowsOf, steer, untilItIs } from "./payouts.js";
@@ -55,7 +54,7 @@ test("no customer gets a second spelling of a number, with a trunk zero (bug 548
   assert.match(`${body.code}: ${body.message}`, /^bad_request: .*write \+254711000001/);
 });
 
-knownBug(548, test)("nor of a short number", async () => {
+test("nor of a short number", async () => {
   assert.equal((await east.send("PUT", "/v1/customers/short", { phone: "+64021123456" })).status, 400);
 });
 

@@ -9,8 +9,8 @@ pub const MOST_PREFIXES: usize = 1_000;
 /// The codes of the countries in which a number itself can begin with a zero: Italy, Côte d'Ivoire, Burkina Faso, Niger, Benin,
 /// Gabon, Congo, San Marino and Tajikistan.
 const ZERO_IS_DIALLED: [&str; 9] = ["39", "225", "226", "227", "229", "241", "242", "378", "992"];
-/// Nearly all countries that have a trunk prefix give a mobile number at least this many.
-const NATIONAL_DIGITS: usize = 9;
+/// Its trunk prefix is not a zero.
+const NORTH_AMERICA: &str = "1";
 
 /// `+`, a whole country code of E.164, and perhaps more digits.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,13 +54,13 @@ impl PhonePrefix {
 }
 
 /// The number that was `typed`, without a zero after its country code, if that zero is a trunk prefix: one that is dialled only
-/// within the country. It is taken for one if it is set apart from the code, or if a whole national number follows it.
+/// within the country.
 pub fn without_trunk_zero(typed: &str) -> Option<String> {
     let phone = phone_number(typed)?;
     let (country, rest) = phone[1..].split_at(country_digits(&phone[1..]));
     let rest = rest.strip_prefix('0')?;
-    let is_trunk = !typed.contains(&format!("+{country}0")) || rest.len() >= NATIONAL_DIGITS;
-    (is_trunk && !ZERO_IS_DIALLED.contains(&country)).then(|| format!("+{country}{rest}"))
+    let is_trunk = country != NORTH_AMERICA && !ZERO_IS_DIALLED.contains(&country);
+    is_trunk.then(|| format!("+{country}{rest}"))
 }
 
 /// How many of them are the country code. No code begins another, so the first two tell.

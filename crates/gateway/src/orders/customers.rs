@@ -233,8 +233,7 @@ impl Orders {
 
 /// With a trunk zero it would be a second spelling of a number that another customer could then take.
 fn new_phone(phone: &str) -> Reply<Text> {
-    // North America has none.
-    match without_trunk_zero(phone).filter(|_| !phone.starts_with("+1")) {
+    match without_trunk_zero(phone) {
         Some(number) => Err(ErrorCode::BadRequest.because(format!(
             "the zero after the country code is no part of that phone number; write {number}"
         ))),
