@@ -35,6 +35,23 @@ const refund = (at, { id }, more = {}) => at.settle(`/v1/incoming/${id}/refund`,
 const creditFor = (at, { bank_reference }) =>
   eventually("the money has come", async () => (await at.call("GET", "/v1/incoming")).payments.find(({ entry }) => entry.details?.bank_reference === bank_reference));
 
+const restartWith = (text) => whileStopped(issuer, () => writeFile(issuer.config, text)).then(() => issuer.ready());
+const remit = (details) => firm.settle("/v1/remittances", { from: "ann", firm: "east", to: "reserve", amount: "60", asset: "USD", details });
+
+/** An ordinary remittance, once its payee may spend it. */
+async function remitFee(details) {
+  const fee = await remit(details);
+  await issuer.receiver.expect("remittance.received", (it) => it.details?.bank_reference === details.bank_reference);
+  await eventually("the credit is allowed", async () => (await issuer.call("GET", "/v1/reviews?state=screening")).reviews.length === 0);
+  return fee;
+}
+
+/** What the issuer says if the firm calls that remittance a redemption. */
+async function claim({ ledger_payment }, bank_reference) {
+  const [notice, liar] = [{ kind: "redemption", link: ledger_payment.slice(0, 32), money: CENT, bank_reference }, await speakAs("north", issuer)];
+  return eventually("the issuer answers", () => liar.ask({ treasury: notice }).then((it) => !it.Err?.retry && outcome(it.Ok ?? it.Err)));
+}
+
 describe("a treasury order", { concurrency: true }, () => {
   test("one bank reference pays once, however it is spelt", async () => {
     const first = await place("funding", { bank_reference: "North-41" });
@@ -123,7 +140,6 @@ test("a redemption that was paid to a former reserve shows a problem, and is rej
   const order = await place("redemption");
   const credit = await creditFor(issuer, order);
   const settings = await readFile(issuer.config, "utf8");
-  const restartWith = (text) => whileStopped(issuer, () => writeFile(issuer.config, text)).then(() => issuer.ready());
   t.after(() => restartWith(settings));
   await restartWith(settings.replace('"reserve"', '"new-reserve"'));
   screening.mock.restore();
@@ -133,17 +149,42 @@ test("a redemption that was paid to a former reserve shows a problem, and is rej
   assert.equal((await ended(order)).status, "rejected");
 });
 
+test("a funding that is cancelled while its payment waits for a review ends at the issuer too", async (t) => {
+  t.mock.method(issuer.receiver, "screen", ({ data }) => ({ verdict: data.amount === "23.00" ? "hold" : "allow" }));
+  const order = await place("funding", { amount: "23" });
+  const theirs = await act(issuer, await heard(order), "complete", "FT6");
+  const review = await issuer.receiver.expect("review.held", (it) => it.proposal.amount === "23.00");
+  assert.equal(outcome(await act(firm, order, "cancel")), "cancelled");
+  await issuer.receiver.expect("treasury_order.cancelled", ({ id }) => id === theirs.id);
+  await issuer.receiver.expect("review.refused", ({ id }) => id === review.id);
+});
+
+test("no redemption shows among the issuer's refusals", async () => {
+  const refusals = () => issuer.call("GET", "/v1/refusals");
+  const before = await refusals();
+  await heard(await place("redemption"));
+  assert.deepEqual(await refusals(), before);
+});
+
+test("a remittance to a customer who later becomes the reserve cannot be claimed as a redemption", async (t) => {
+  await heard(await place("redemption"));
+  const settings = await readFile(issuer.config, "utf8");
+  const putBack = await issuer.database.dump();
+  await restartWith(settings.replace('"reserve"', '"new-reserve"'));
+  const fee = await remitFee({ bank_reference: "N-2" });
+  t.after(() => (firm.gateways[0].start(), firm.ready()));
+  await firm.gateways[0].kill();
+  await whileStopped(issuer, () => Promise.all([putBack(), loseSpare(issuer), writeFile(issuer.config, settings)]));
+  await issuer.ready();
+  assert.equal(await claim(fee, "N-2"), "declined");
+});
+
 test("a customer's remittance to the reserve cannot be claimed as a redemption, even once its details are lost", async () => {
-  const remit = (details) => firm.settle("/v1/remittances", { from: "ann", firm: "east", to: "reserve", amount: "60", asset: "USD", details });
   const goBack = await SETBACKS["a backup"](issuer);
-  const [fee, liar] = [await remit({ bank_reference: "N-1" }), await speakAs("north", issuer)];
-  await issuer.receiver.expect("remittance.received", (it) => it.details?.bank_reference === "N-1");
-  await eventually("the credit is allowed", async () => (await issuer.call("GET", "/v1/reviews?state=screening")).reviews.length === 0);
-  const notice = { kind: "redemption", link: fee.ledger_payment.slice(0, 32), money: CENT, bank_reference: "N-1" };
-  const claim = () => eventually("the issuer answers", () => liar.ask({ treasury: notice }).then((it) => !it.Err?.retry && outcome(it.Ok ?? it.Err)));
-  assert.equal(await claim(), "declined");
+  const fee = await remitFee({ bank_reference: "N-1" });
+  assert.equal(await claim(fee, "N-1"), "declined");
   assert.equal(outcome(await remit({ bank_reference: "N-1", treasury_order: "tre_1" })), "bad_request");
   await firm.gateways[0].kill();
   await goBack();
-  assert.equal(await claim(), "declined");
+  assert.equal(await claim(fee, "N-1"), "declined");
 });

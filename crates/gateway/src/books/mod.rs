@@ -102,7 +102,7 @@ pub use self::opening::{Opening, Owner};
 pub use self::owed_blocks::copy_owed_blocks;
 pub use self::payments::{kind_of, payee_in};
 use self::putting_back::PuttingBack;
-pub use self::refusals::{RefusalFilter, RefusalPage};
+pub use self::refusals::{MARK, RefusalFilter, RefusalPage};
 pub use self::remittances::{
     Asker, Described, Disclosure, Draw, Inquiries, Inquiry, Offered, Offers, Price, Ration, Recall,
     Recalled, Sought, Tariff, Told, as_banks_print, issuers_order_id, owner_of_credit,

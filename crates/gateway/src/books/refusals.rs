@@ -12,6 +12,11 @@ use crate::database::Columns;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::model::{Day, RefusedKey, name_of};
 
+/// Ends the key of a refusal that refuses nothing, and only notes a fact in the log. No list shows those. A back end's keys are in ASCII.
+pub const MARK: &str = "·mark";
+/// What such a row has for its code.
+const MARK_CODE: &str = "mark";
+
 /// A refusal must meet all that is given.
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -43,9 +48,13 @@ impl Stored for Refused {
     fn columns(&self, row: &mut Columns) {
         let attempt = self.refusal.attempt.as_ref();
         let reference = attempt.and_then(|it| reference_column(&it.reference));
+        let code = match self.refusal.key.text.as_str().ends_with(MARK) {
+            true => MARK_CODE.into(),
+            false => name_of(ApiError::from(self.refusal.reason).code),
+        };
         row.optional_text("customer", attempt.map(|it| &it.customer))
             .optional_text("reference", reference)
-            .text("code", name_of(ApiError::from(self.refusal.reason).code))
+            .text("code", code)
             .integer("refused_ms", self.refused_ms.unwrap_or(0));
     }
 }
@@ -63,6 +72,7 @@ impl Books {
         conditions.add_any("id = ?", filter.key.as_ref().map(id_of));
         conditions.add_any("reference = ?", filter.reference.as_ref().map(hex::encode));
         conditions.add_any("code = ?", filter.code.map(name_of));
+        conditions.add_any("code <> ?", Some(MARK_CODE.to_owned()));
         conditions.add_days("refused_ms", filter.first_day, filter.last_day)?;
         let (rows, next) = self
             .page_of::<Refused>(conditions, "refused_ms", cursor, limit)

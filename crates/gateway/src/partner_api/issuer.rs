@@ -107,7 +107,7 @@ impl Issuer {
                 .with_assets(|it| it.check(notice.money))
                 .await?
                 .into(),
-            TreasuryKind::Redemption => self.redeemed(id, firm, notice).await?,
+            TreasuryKind::Redemption => self.redeemed(firm, notice).await?,
         };
         Ok(TreasuryOrder {
             id,

@@ -60,8 +60,27 @@ impl Treasury {
                     ..order.then(if_paid)
                 }),
             },
+            None if order.key.is_none() && order.kind == TreasuryKind::Funding => {
+                self.end_if_withdrawn(order, by).await?
+            }
             _ => None,
         })
+    }
+
+    /// A funding that its firm no longer wants does not wait for the verdict on its payment.
+    async fn end_if_withdrawn(
+        &self,
+        funding: &TreasuryOrder,
+        by: &Credential,
+    ) -> Reply<Option<TreasuryOrder>> {
+        let Some(ended) = self.follow_firm(funding).await? else {
+            return Ok(None);
+        };
+        let is_stopped = self.refuse_its_review(by, funding).await?;
+        Ok(is_stopped.then_some(TreasuryOrder {
+            remark: None,
+            ..ended
+        }))
     }
 
     /// `to` is the issuer's reserve, the firm's payment request, or the remittance to return.

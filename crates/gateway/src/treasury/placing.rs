@@ -90,7 +90,11 @@ impl Treasury {
     }
 
     /// Whether the order's payment was waiting in a review, which is now refused. That is final, so it can never be made.
-    async fn refuse_its_review(&self, token: &Credential, order: &TreasuryOrder) -> Reply<bool> {
+    pub(super) async fn refuse_its_review(
+        &self,
+        token: &Credential,
+        order: &TreasuryOrder,
+    ) -> Reply<bool> {
         let id = (self.books.keys()).payment_id(&self.books.treasury_key(order).await?);
         let refused = async {
             self.books.review_row(&id).await?;

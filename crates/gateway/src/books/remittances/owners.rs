@@ -2,7 +2,7 @@
 
 use borsh::BorshSerialize;
 use trellis_books::records::{ReviewState, TreasuryOrder};
-use trellis_books::{Id, Tables, Text};
+use trellis_books::{Id, Tables};
 use trellis_ledger::encode;
 
 use crate::books::Books;
@@ -88,21 +88,6 @@ impl Books {
             it.key.is_none() && as_banks_print(it.bank_reference.as_str()) == reference
         });
         Ok(all)
-    }
-
-    /// The ledger that credited it to that customer.
-    pub async fn ledger_of_remittance(
-        &self,
-        customer: &Text,
-        reference: Id,
-    ) -> Result<Option<u64>> {
-        let sql = "SELECT ledger FROM posted_entries WHERE customer = $1 AND reference = $2 AND kind = 'remittance_received'";
-        let params = vec![
-            customer.as_str().into(),
-            reference.to_string().as_str().into(),
-        ];
-        let found: Option<(i64,)> = self.database.snapshot().await?.first(sql, params).await?;
-        Ok(found.map(|(ledger,)| ledger.unsigned_abs()))
     }
 
     async fn treasury_orders_with(
