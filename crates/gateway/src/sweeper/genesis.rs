@@ -124,7 +124,7 @@ impl Sweeper {
     }
 
     /// The books know of each sweep that this account has made. Nothing proves what a node says of an output, so that counts
-    /// only where they cannot know: if it was spent before their base, or by someone else.
+    /// only where they cannot know: if books from before the account may have spent it.
     async fn sweep_unless_gone(&self, claim: &Claim, nodes: &[Client]) -> Heard {
         let Claim {
             holder,
@@ -148,7 +148,7 @@ impl Sweeper {
         let is_final = answers.len() == nodes.len();
         let is_upgraded = self.books.working.head().carried_ms.is_some();
         let is_believed = match is_final {
-            true => nodes.len() > 1 || is_upgraded,
+            true => is_upgraded || nodes.len() > 1 && self.follows_lost_books().await,
             false => is_upgraded && self.is_as_the_base_had_it(&holder.customer).await,
         };
         let spent_by = Option::<Vec<u64>>::from_iter(answers).and_then(|it| it.into_iter().max());
@@ -161,6 +161,11 @@ impl Sweeper {
                 .send(sweep, rand::random_range(0..nodes.len()));
         }
         Heard { spent_by, is_final }
+    }
+
+    async fn follows_lost_books(&self) -> bool {
+        let found = self.books.look(|rows| !rows.tables.key_prefix().is_empty());
+        found.await.unwrap_or(false)
     }
 
     /// The old books have credited such a customer's outputs, so no node's word can take any from its balance.

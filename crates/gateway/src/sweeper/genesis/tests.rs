@@ -164,9 +164,8 @@ async fn payments_wait_for_an_output_of_the_genesis_just_until_its_sweep_is_post
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn upgraded_books_do_not_take_one_nodes_word_about_a_customer_who_came_later() {
-    let folder = tempfile::tempdir().unwrap();
+/// Books whose base lacks `ann`.
+async fn upgraded(folder: &Path) -> (Network, Arc<Books>) {
     let money = Money {
         asset: USD,
         amount: 7,
@@ -177,14 +176,17 @@ async fn upgraded_books_do_not_take_one_nodes_word_about_a_customer_who_came_lat
         Carried::Customer(bob, controls("bob", false, &[])),
     );
     let items = |_| vec![bob, Carried::Balance { customer, money }];
-    let (net, _, books) = funded_with(folder.path(), items).await;
+    let (net, _, books) = funded_with(folder, items).await;
     assert!(books.working.head().carried_ms.is_some());
-    let liar = node(Vec::new(), OutputStatus::Spent, mpsc::unbounded_channel().0).await;
-    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let nodes = [
-        liar,
-        Client::new(&silent.local_addr().unwrap().to_string()).unwrap(),
-    ];
+    (net, books)
+}
+
+async fn liar() -> Client {
+    node(Vec::new(), OutputStatus::Spent, mpsc::unbounded_channel().0).await
+}
+
+/// Whether the books take the word of those `nodes` that her output is spent.
+async fn believes(net: &Network, books: Arc<Books>, nodes: [Client; 2]) -> bool {
     let sweeper = Sweeper {
         books,
         submitter: Submitter::new(&nodes),
@@ -197,12 +199,41 @@ async fn upgraded_books_do_not_take_one_nodes_word_about_a_customer_who_came_lat
     };
     let claim = Claim {
         holder,
-        money,
+        money: usd(7),
         number: ANNS_OUTPUT as u64,
         total: 7,
     };
-    assert_eq!(
-        sweeper.sweep_unless_gone(&claim, &nodes).await.spent_by,
-        None
-    );
+    let heard = sweeper.sweep_unless_gone(&claim, &nodes).await;
+    heard.spent_by.is_some()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn upgraded_books_do_not_take_one_nodes_word_about_a_customer_who_came_later() {
+    let folder = tempfile::tempdir().unwrap();
+    let (net, books) = upgraded(folder.path()).await;
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let client = Client::new(&silent.local_addr().unwrap().to_string()).unwrap();
+    assert!(!believes(&net, books, [liar().await, client]).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn books_that_began_with_their_account_do_not_take_the_word_of_all_nodes() {
+    let folder = tempfile::tempdir().unwrap();
+    let (net, _, books) = funded(folder.path()).await;
+    assert!(!believes(&net, books, [liar().await, liar().await]).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it believes them")] // Expected to fail: bug 534.
+async fn upgraded_books_do_not_take_the_word_of_all_nodes() {
+    let folder = tempfile::tempdir().unwrap();
+    let (net, books) = upgraded(folder.path()).await;
+    // A node that is slow to answer counts as silent.
+    for _ in 0..10 {
+        let nodes = [liar().await, liar().await];
+        assert!(
+            !believes(&net, books.clone(), nodes).await,
+            "it believes them"
+        );
+    }
 }
