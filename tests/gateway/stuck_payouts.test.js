@@ -5,7 +5,7 @@ import { after, before, describe, test } from "node:test";
 
 import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
-import { read, steer, until, untilItIs } from "./payouts.js";
+import { read, rowsOf, steer, until, untilItIs } from "./payouts.js";
 import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork, trellis } from "./processes.js";
 import { loseSpare, whileStopped } from "./setbacks.js";
 
@@ -154,19 +154,25 @@ describe("a payout", { concurrency: true }, () => {
     assert.equal((await untilItIs(firm, await send(), "completed")).rows.paid, 2);
   });
 
-  knownBug(623, test)("takes its rows back after a restore, though a payee has another number by then", async () => {
-    const firm = await payer("renumbered");
+  /** Orders a payout to Ben's number, and sends it again with `to` once that number and the rows are gone. */
+  async function putBackWith(name, to) {
+    const firm = await payer(name);
     const renumber = (phone) => firm.call("PUT", "/v1/customers/ben", { phone });
     await renumber("+254700000001");
     const restore = await firm.database.dump();
-    const send = () => order(firm, [{ ...PLAIN, to: "+254700000001" }], { needs_approval: true }, { key: "payroll", token: firm.tokensWithout.review });
+    const send = (to = "+254700000001") => order(firm, [{ ...PLAIN, to }], { needs_approval: true }, { key: "payroll", token: firm.tokensWithout.review });
     const payout = await send();
     await renumber("+254700000002");
     await whileStopped(firm, () => Promise.all([restore(), loseSpare(firm)]));
     await firm.ready();
     await renumber("+254700000002");
-    assert.deepEqual(await send(), payout);
-  });
+    assert.deepEqual(await send(to), payout);
+    assert.equal((await send("someone-else")).code, "key_reused");
+    assert.equal((await rowsOf(firm, payout))[0].item.to, "ben");
+  }
+
+  knownBug(623, test)("takes its rows back after a restore, though a payee has another number by then", () => putBackWith("renumbered"));
+  test("takes them back then if that payee is named by its id", () => putBackWith("by-id", "ben"));
 });
 
 test("more payouts than a gateway runs at once, all waiting for a firm that is down, hold up no later one", async () => {

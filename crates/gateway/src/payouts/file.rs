@@ -57,31 +57,37 @@ impl File {
     }
 
     pub fn seal(self, keys: &Keys, key: &Key) -> Sealed {
-        let salt = |place: usize| {
-            keys.tag(
-                "payout's salt",
-                &encode(&(key.id, key.request, place as u32)),
-            )
-        };
-        let mut texts = Vec::from_iter((0..).map(salt).zip(self.parts));
-        let manifest = Manifest {
-            terms: self.terms,
-            firms: self.firms.into_keys().collect(),
-            parts: block_in_place(|| {
-                texts
-                    .iter()
-                    .map(|(salt, text)| details_hash(salt, text))
-                    .collect()
-            }),
-        };
-        let (salt, text) = (
-            salt(texts.len()),
-            serde_json::to_string(&manifest).expect("it has only strings for keys"),
-        );
-        let hash = details_hash(&salt, &text);
-        texts.push((salt, text));
+        let (salt, manifest) = self.manifest(keys, key);
+        let hash = details_hash(&salt, &manifest);
+        let parts = salts(keys, key).zip(self.parts);
+        let texts = parts.chain([(salt, manifest)]).collect();
         Sealed { hash, texts }
     }
+
+    /// What it would have once it is sealed.
+    pub fn hash(&self, keys: &Keys, key: &Key) -> Hash {
+        let (salt, manifest) = self.manifest(keys, key);
+        details_hash(&salt, &manifest)
+    }
+
+    /// Its salt, and its text.
+    fn manifest(&self, keys: &Keys, key: &Key) -> (Hash, String) {
+        let mut salts = salts(keys, key);
+        let hashes =
+            (self.parts.iter().zip(&mut salts)).map(|(text, salt)| details_hash(&salt, text));
+        let manifest = Manifest {
+            terms: self.terms.clone(),
+            firms: self.firms.keys().cloned().collect(),
+            parts: block_in_place(|| hashes.collect()),
+        };
+        let text = serde_json::to_string(&manifest).expect("it has only strings for keys");
+        (salts.next().expect("they have no end"), text)
+    }
+}
+
+/// One for each part, and then the manifest's.
+fn salts(keys: &Keys, key: &Key) -> impl Iterator<Item = Hash> {
+    (0u32..).map(|place| keys.tag("payout's salt", &encode(&(key.id, key.request, place))))
 }
 
 impl Sealed {

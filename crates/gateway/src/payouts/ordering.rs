@@ -30,12 +30,15 @@ impl Payouts {
         let (text, payouts) = (to_text("the header Idempotency-Key", key)?, self.clone());
         let reading = tokio::task::spawn_blocking(move || payouts.read(format, &body));
         let file = reading.await.expect("reading does not panic")?;
-        let key = Key {
+        let mut key = Key {
             id: Id::of(self.books.keys().tag("payout's key", key.as_bytes())),
             text,
             request: self.books.keys().tag("payout", &file.digest),
             token: token.name.clone(),
         };
+        if let Some(first) = self.request_with_rows(key.id, &file).await? {
+            key.request = first;
+        }
         match self.answer(&key).await? {
             None => self.place(&key, &grounds(token), file).await?,
             Some(payout) => self.put_back(&payout.order, file).await?,
@@ -44,6 +47,14 @@ impl Payouts {
         let payout = payout.ok_or_else(|| unrecorded(Decision::Overtaken))?;
         self.remind_reviews(&payout);
         self.show(payout).await
+    }
+
+    /// The request that ordered the payout `id`, if `file` is what was kept of it: the same rows, with ids for phone numbers.
+    async fn request_with_rows(&self, id: Id, file: &File) -> Reply<Option<Hash>> {
+        let found =
+            (self.books).look(move |rows| Some(rows.tables.payouts.get(&id)?.order.clone()));
+        let is_same = |it: &PayoutOrder| file.hash(self.books.keys(), &it.key) == it.details;
+        Ok(found.await?.filter(is_same).map(|it| it.key.request))
     }
 
     /// What the posted books have under the key.
@@ -130,7 +141,7 @@ impl Payouts {
         match file.seal(self.books.keys(), &order.key) {
             sealed if sealed.hash == order.details => sealed.keep(&self.books, &order.payer).await,
             _ => Err(ErrorCode::AlreadyDecided.because(format!(
-                "a phone number has changed hands since the payout po_{} was ordered, so its rows cannot be put back; cancel it, and order the rows that it has not paid",
+                "a phone number has changed hands since the payout po_{} was ordered, so these rows cannot be put back; send them with the id that each payee of this firm had, and without its name",
                 order.key.id
             ))),
         }
