@@ -139,14 +139,29 @@ impl Runner {
         let leased = books.lease_payouts(self.holder, wanted.collect()).await?;
         (self.seen, self.renewed) = (seen, Instant::now());
         let mut before = std::mem::take(&mut self.jobs);
-        before.retain(|_, job| job.task.try_join_next().is_none());
         for payout in busy.into_iter().filter(|it| leased.contains(&it.id())) {
             let id = payout.id();
-            let kept = before.remove(&id).filter(|it| it.version == payout.version);
-            self.jobs
-                .insert(id, kept.unwrap_or_else(|| self.start(payout)));
+            let job = self.go_on(payout, before.remove(&id));
+            self.jobs.insert(id, job);
         }
         Ok(())
+    }
+
+    fn go_on(&self, payout: Payout, last: Option<Running>) -> Running {
+        let Some(mut last) = last else {
+            return self.start(payout);
+        };
+        if last.version == payout.version && last.task.try_join_next().is_none() {
+            last
+        } else if payout.is_stopping() {
+            // No row is sent now, and the former delays may be all that says why it has paused.
+            Running {
+                delays: last.delays,
+                ..self.start(payout)
+            }
+        } else {
+            self.start(payout)
+        }
     }
 
     fn start(&self, payout: Payout) -> Running {
