@@ -35,6 +35,21 @@ after(() => site?.close());
 const EXCHANGE = { from: "ann", firm: "east", to: "bea", amount: "1", asset: "USD", payee_asset: "KES" };
 const sendOnce = async (key, more) => (await north.send("POST", "/v1/remittances", { ...EXCHANGE, ...more }, { key })).body;
 
+test("a sender's own outage costs a remittance neither the name in its first answer nor that in its webhook", async (t) => {
+  const [order, key, died] = [{ ...EXCHANGE, payee_asset: "USD" }, "outage", gate()];
+  t.mock.method(toEast, "handle", (envelope, passOn) => passOn().then((reply) => (envelope.message.includes("private") ? died.then(() => reply) : reply)));
+  const sending = north.settle("/v1/remittances", order, { key });
+  await eventually("it is paid", async () => (await north.call("GET", "/v1/customers/ann/history")).entries.length > 1);
+  await north.gateways[0].kill();
+  died.open();
+  // As if it had died a minute ago, before it could ask for the name.
+  await north.database.execute("UPDATE recalls SET noted_ms = noted_ms - 60000, due_ms = noted_ms - 59000, attempts = 0");
+  north.gateways[0].start();
+  const told = [await sending, await north.receiver.expect("payment.confirmed", (it) => it.idempotency_key === key)];
+  assert.deepEqual(told.map(beneficiaryOf), ["Bea", "Bea"]);
+  await north.ready();
+});
+
 test("a message that is posted again uses up none of its sender's look-ups", async (t) => {
   await clearOfMidnight();
   t.mock.method(toEast, "handle", async (envelope, passOn) => {

@@ -207,6 +207,25 @@ impl Books {
         being_recalled(&mut self.database.read().await?, transfers).await
     }
 
+    /// For a gateway that starts. The time that it was down is no silence of a partner that has not been asked yet.
+    pub async fn await_recalls_anew(&self) -> Result<()> {
+        let sql = "UPDATE recalls SET noted_ms = $1 WHERE attempts = 0 AND due_ms < $1";
+        let mut session = self.database.transaction().await?;
+        session.execute(sql, vec![now_ms().into()]).await?;
+        session.commit().await
+    }
+
+    /// From now on those that are due count as asked for, even if `firm` hangs and this gateway dies before it gives up.
+    async fn note_asking(&self, firm: &str) -> Result<()> {
+        let sql =
+            "UPDATE recalls SET attempts = 1 WHERE firm = $1 AND due_ms <= $2 AND attempts = 0";
+        let mut session = self.database.transaction().await?;
+        session
+            .execute(sql, vec![firm.into(), now_ms().into()])
+            .await?;
+        session.commit().await
+    }
+
     /// Up to `most` of those that it is time to ask `firm` for. The newest go first, since replies and webhooks wait for those.
     pub async fn due_recalls(&self, firm: &str, most: usize) -> Result<Vec<(Lost, Sought)>> {
         let lost = loop {
@@ -238,6 +257,9 @@ impl Books {
                 break due;
             }
         };
+        if lost.iter().any(|it| it.attempts == 0) {
+            self.note_asking(firm).await?;
+        }
         let mut session = self.database.as_saved().read().await?;
         let references = Vec::from_iter(lost.iter().filter_map(|it| read_id(&it.reference)));
         let received = tables::find::<Received>(&mut session, &references).await?;
@@ -289,8 +311,9 @@ impl Books {
                     });
                 }
             } else {
-                lost.due_ms = now_ms() + (FIRST_PAUSE_MS << lost.attempts.min(MOST_DOUBLINGS));
-                lost.attempts += 1;
+                let failed = lost.attempts.max(1);
+                lost.due_ms = now_ms() + (FIRST_PAUSE_MS << (failed - 1).min(MOST_DOUBLINGS));
+                lost.attempts = failed + 1;
                 put_off.push(lost);
             }
         }
