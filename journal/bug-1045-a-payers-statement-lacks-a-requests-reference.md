@@ -6,6 +6,8 @@
 
 **The cause.** Only the payee's books have the reference. The QR code lacks it, and so does the answer to an offer.
 
-**It is open.** Nothing was built. Asking for it before each such payment adds a round trip, and a wait for a partner to a key that has its answer. The right place is that answer, but both firms must then hash the same details, which changes the messages between partners.
+**The fix.** While it plans such a payment, the payer's gateway asks for the request, and adds its reference to the details, unless they have one or lack the room. A key that has its answer is not planned, and so waits for no partner.
 
-**The test.** "the payer's statement has the reference" in `tests/compliance/pages_say_what_happened.test.js`, which is expected to fail.
+**The cost.** One more round trip for each such payment, and one more line in the audit log of the payee's firm.
+
+**The test.** "the payer's statement has the reference" in `tests/compliance/pages_say_what_happened.test.js`, which failed before.

@@ -7,7 +7,6 @@ import { after, before, test } from "node:test";
 
 import { Firm, http } from "../gateway/firms.js";
 import { steer, until, untilItIs } from "../gateway/payouts.js";
-import { knownBug } from "../known_bugs.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "../gateway/processes.js";
 
 let site, network, north, east, count = 0;
@@ -151,7 +150,7 @@ test("a page from before a credit was refused does not allow it, and its request
   assert.match((await rows(north, "audit", { search: id, only: "decisions" }))[0], /Asked to allow/);
 });
 
-knownBug(1045, test)("the payer's statement has the reference of another firm's request", async () => {
+test("the payer's statement has the reference of another firm's request", async () => {
   const [payee, payer] = [await customer(east), await customer(north, "5")];
   const { qr } = await east.settle("/v1/payment-requests", { to: payee.id, amount: "5", asset: "USD", reference: "invoice 1041" });
   await north.settle("/v1/payment-requests/pay", { from: payer.id, qr, amount: "5", asset: "USD" });

@@ -12,11 +12,14 @@ use super::offering::{Exchange, Plan, SILENCE};
 use crate::clock::now_ms;
 use crate::error::{ErrorCode, Reply};
 use crate::ivms101::Person;
-use crate::model::{Customer, RemittanceRequest, check_details, id_or_phone, is_phone};
+use crate::model::{Customer, Details, RemittanceRequest, check_details, id_or_phone, is_phone};
 use crate::money::Money;
 use crate::orders::unrecorded;
 use crate::partner_api::Present;
 use crate::partners::{Announcement, DeskQuote, Path, Wanted, unavailable};
+
+/// The detail that statements show.
+const REFERENCE: &str = "reference";
 
 /// A request that is well formed.
 pub struct Remittance {
@@ -163,6 +166,7 @@ impl Remittances {
         }
         self.name_owner(key.text.as_str(), &mut details).await?;
         check_details(&details)?;
+        self.add_reference(request, &mut details).await?;
         let held_ms = match is_phone(&request.to) && request.payee_token.is_none() {
             true => self.books.held_since_ms(key).await?,
             false => None,
@@ -184,6 +188,27 @@ impl Remittances {
                 .map(|it| it.with_account(&request.to)),
             details,
         })
+    }
+
+    /// Only the books that have a payment request have its reference, and the payer's statement needs it too.
+    async fn add_reference(&self, request: &RemittanceRequest, details: &mut Details) -> Reply<()> {
+        let firm = request.firm.as_str();
+        let is_wanted = firm != self.books.firm() && !details.contains_key(REFERENCE);
+        let Some(id) = request.pays_request.filter(|_| is_wanted) else {
+            return Ok(());
+        };
+        let reference =
+            match unless_silent(firm, self.counterparts(firm)?.partners.scan(firm, id)).await {
+                Ok(scanned) => scanned.reference,
+                Err(error) if error.retry => return Err(error),
+                // Only the answer to the offer can refuse the payment.
+                Err(_) => None,
+            };
+        details.extend(reference.map(|it| (REFERENCE.into(), it)));
+        if check_details(details).is_err() {
+            details.remove(REFERENCE);
+        }
+        Ok(())
     }
 
     /// What the payee gets, the desk's fee, and the exchange, if it takes one.
