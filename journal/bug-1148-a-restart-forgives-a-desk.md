@@ -4,8 +4,10 @@
 
 **How it showed.** After a restart, such a desk wins once more. That remittance fails, and moves nothing.
 
-**The cause.** Each gateway keeps the penalties in memory, as the guide says.
+**The cause.** Each gateway kept the penalties only in memory.
 
-**It is open.** Nothing was built. A table would mend it. But an honest payee's firm can be passed over with a lying desk for up to a day, and a restart is an operator's only way to end that.
+**The fix.** It also writes them to the table `desk_penalties`, and reads that as it starts.
 
-**The test.** "a desk that was passed over is still passed over" in `tests/gateway/best_quote.test.js`, which is expected to fail.
+**The cost.** A restart no longer ends the penalty of an honest firm that was passed over with a lying desk. A quote that names that desk still gets its price.
+
+**The test.** "a desk that was passed over is still passed over" in `tests/gateway/best_quote.test.js`, which failed before.

@@ -6,6 +6,8 @@
 
 **The cause.** A request can have one authorization at a time, or it could be paid twice. Each lasts 5 s, and the partner always has the next offer waiting.
 
-**It is open.** Nothing was built. The writer would have to remember whose authorization of a request has lapsed, and let others go first. A merchant can make a new request, or strike that partner.
+**The fix.** A partner's next offer for a request reaches the writer only once its last authorization has ended. Whoever else waits is then ahead of it. See `partner_api/turns.rs`.
 
-**The test.** "a partner's unpaid offers" in `tests/gateway/remittances.test.js`, which depends on a race, and may fail.
+**The cost.** Another payer still waits for the open authorization, which takes up to 5 s. Each twin keeps its own turns, so a partner that calls two can make that 10 s, and the payer may have to send its request again.
+
+**The test.** "a partner's unpaid offers" in `tests/gateway/remittances.test.js`.

@@ -8,6 +8,9 @@
 
 **Fix.** If the recorded credit is another, the answer names nobody, and the sender asks who was paid. An offer whose authorization has lapsed gets `try_later`.
 
-**Cost.** One more message in that case. A twin that answers from stale books, before its append is refused, can still name the former holder. That takes a lost reply, a change of hands and a lagging twin at once.
+That left a copy of the gateway that answers from stale books, before its append is refused. So the sender no longer believes the name in an answer if the offer may have been sent twice. It asks who was paid, which only the posted credit can say.
+
+**Cost.** One more message for each remittance to a phone number that is under way while any message to that partner fails.
 
 **Test.** `tests/gateway/the_right_payee.test.js`: "an offer that is repeated after its number has changed hands names the person who was paid".
+`tests/gateway/repeated_offers.test.js` has the copy that lags, and failed before.

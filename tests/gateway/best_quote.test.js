@@ -7,7 +7,6 @@ import { json } from "node:stream/consumers";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { frontOf, signerFor } from "./partner_firms.js";
 import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
@@ -114,6 +113,7 @@ test("a remittance that the payee's firm declines costs the desk nothing", async
 for (const [how, answer, blamed] of [["declines the trade", NO, ["west"]], ["says yes and never authorizes", { Ok: { authorized: null } }, ["east", "west"]]]) {
   test(`a desk that wins and then ${how} does not win again`, async () => {
     await north.gateways[0].kill();
+    await north.database.execute("DELETE FROM desk_penalties");
     north.gateways[0].start();
     await Promise.all([north.ready(), untilAllAreKnown()]);
     Object.assign(west, { quote: bait, offer: () => answer });
@@ -123,7 +123,7 @@ for (const [how, answer, blamed] of [["declines the trade", NO, ["west"]], ["say
   });
 }
 
-knownBug(1148, test)("a desk that was passed over is still passed over after a restart", async () => {
+test("a desk that was passed over is still passed over after a restart", async () => {
   await north.gateways[0].kill();
   north.gateways[0].start();
   await Promise.all([north.ready(), untilAllAreKnown()]);

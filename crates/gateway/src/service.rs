@@ -243,6 +243,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
     books.begin_checksum().await?;
     let audited = books.audit("gateway", "started", &config.audited()).await;
     audited.map_err(|_| SetupError::Unaudited)?;
+    books.await_recalls_anew().await?;
     let http = crate::http::client(read_roots(config)?.as_deref())?;
     let tls =
         (config.tls.as_ref()).map(|it| TlsCertificate::read(&it.certificate_file, &it.key_file));
@@ -279,7 +280,13 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         ));
         let payees = Arc::new(Payees::new(books, part, webhooks, partners.clone()));
         let desk = Arc::new(Desk::new(part, books.clone(), orders.clone())?);
-        let authorizer = Authorizer::new(books, intake.clone(), payees.clone(), desk.clone());
+        let authorizer = Authorizer::new(
+            books,
+            intake.clone(),
+            payees.clone(),
+            desk.clone(),
+            partners.clone(),
+        );
         let issuer = Issuer::new(part, books.clone(), orders.clone())?;
         let server = PartnerServer::new(identity, &keys, part, policy.clone(), authorizer, issuer);
         let port = Port::for_partners(part.listen, certificates.tls.as_ref())?;
@@ -290,9 +297,8 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         tasks.spawn(desk.clone().show_prices());
         let claims = Claims::new(part);
         tasks.spawn(claims.clone().follow(partners.clone()));
-        counterparts = Some(Counterparts::new(
-            part, partners, payees, desk, prices, claims,
-        ));
+        counterparts =
+            Some(Counterparts::new(books, part, partners, payees, desk, prices, claims).await);
     }
     let remittances = Remittances::new(
         books,

@@ -147,6 +147,16 @@ impl Books {
         }
     }
 
+    /// Returns once no authorization of that payment request is open.
+    pub async fn wait_while_paying(&self, id: Id) -> Reply<()> {
+        let mut postings = self.in_memory();
+        let is_paying = move |rows: &mut trellis_books::Books| {
+            (rows.tables.intents.get(&id)).is_some_and(|it| it.state == IntentState::Paying)
+        };
+        while self.look(is_paying).await? && postings.changed().await.is_ok() {}
+        Ok(())
+    }
+
     /// Up to `most` that are open, and have expired by that close time.
     pub async fn overdue_intents(&self, close_time_ms: u64, most: u64) -> Result<Vec<Id>> {
         let sql = "SELECT body FROM posted_intents WHERE status = 'open' AND expires_ms <= $1 ORDER BY expires_ms LIMIT $2";

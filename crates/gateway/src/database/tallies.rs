@@ -31,6 +31,7 @@ const TABLES: &[(i64, &str)] = &[
         1140,
         "unspared unchecked_customers erased_numbers balance_checksum",
     ),
+    (1150, "partner_accounts desk_penalties"),
 ];
 /// SQLite has these in files of their own.
 const BESIDE_SQLITE: [&str; 2] = ["promise", "owed_blocks"];

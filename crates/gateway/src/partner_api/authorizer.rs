@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout, timeout_at};
 use trellis_books::records::{Credit, Reason};
 use trellis_books::{Decision, Grounds, Id, Request};
 
@@ -12,12 +12,13 @@ use super::desk::{Desk, Priced};
 use super::issuer::Issuer;
 use super::payee::{Payees, Welcome};
 use super::present::Present;
+use super::turns::{Turn, Turns};
 use crate::books::{Books, Disclosure, Offered, Offers};
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::intake::Intake;
 use crate::model::{id_or_phone, is_phone};
-use crate::partners::{Acceptance, Offer, Path};
+use crate::partners::{Acceptance, Offer, Partners, Path};
 
 /// How long an offer may wait for the partner's earlier transfers to end.
 const PATIENCE: Duration = Duration::from_secs(6);
@@ -29,7 +30,9 @@ pub struct Authorizer {
     pub(super) payees: Arc<Payees>,
     pub(super) desk: Arc<Desk>,
     pub(super) intake: Intake,
+    partners: Arc<Partners>,
     offers: Offers,
+    turns: Turns,
 }
 
 impl Authorizer {
@@ -38,13 +41,16 @@ impl Authorizer {
         intake: Intake,
         payees: Arc<Payees>,
         desk: Arc<Desk>,
+        partners: Arc<Partners>,
     ) -> Authorizer {
         Authorizer {
             books: books.clone(),
             payees,
             desk,
             intake,
+            partners,
             offers: Offers::new(books),
+            turns: Turns::default(),
         }
     }
 
@@ -69,6 +75,9 @@ impl Authorizer {
         {
             return Err(malformed());
         }
+        self.partners
+            .check_account(firm, transfer.initiator)
+            .await?;
         self.books
             .with_assets(|it| it.check(path.price).and(it.check(path.received)))
             .await?;
@@ -196,16 +205,41 @@ impl Authorizer {
     /// It is `Done` as soon as the authorization has left. That it has left promises nothing,
     /// since the sender goes by the ledger alone.
     async fn send(&self, request: Request, grounds: Grounds, deadline: Instant) -> Reply<Decision> {
+        let Ok(turn) = timeout_at(deadline, self.turn_for(&request)).await else {
+            return Ok(Decision::Wait);
+        };
         let (intake, (tell, mut told)) = (self.intake.clone(), mpsc::unbounded_channel());
-        let deciding =
-            tokio::spawn(
-                async move { intake.ask_telling(request, &grounds, deadline, tell).await },
-            );
+        let books = self.books.clone();
+        let deciding = tokio::spawn(async move {
+            let outcome = intake.ask_telling(request, &grounds, deadline, tell).await;
+            let is_authorized = outcome
+                .as_ref()
+                .is_ok_and(|it| it.decision == Decision::Done);
+            if let Some(turn) = turn.filter(|_| is_authorized) {
+                tokio::spawn(hold_while_paying(books, turn));
+            }
+            outcome
+        });
         if told.recv().await.is_some() {
             return Ok(Decision::Done);
         }
         Ok(deciding.await.expect("asking does not panic")?.decision)
     }
+
+    async fn turn_for(&self, request: &Request) -> Option<Turn> {
+        let Request::Authorize {
+            credit: Some(credit),
+            ..
+        } = request
+        else {
+            return None;
+        };
+        Some(self.turns.take(&credit.firm, credit.request?).await)
+    }
+}
+
+async fn hold_while_paying(books: Arc<Books>, turn: Turn) {
+    let _ = timeout(2 * PATIENCE, books.wait_while_paying(turn.request)).await;
 }
 
 /// The firm's balances, limits, blocks and freezes are its own business.

@@ -13,6 +13,7 @@ mod price_board;
 mod redemptions;
 mod refunds;
 mod replays;
+mod turns;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

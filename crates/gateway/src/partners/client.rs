@@ -13,7 +13,7 @@ use trellis_books::{AUTHORIZATION_MS, Id, Text};
 use trellis_ledger::PublicKey;
 
 use super::identity::Identity;
-use super::link::{Json, Link, as_ours, unavailable};
+use super::link::{Json, Link, OTHER_ACCOUNT, as_ours, unavailable};
 use super::messages::{HOLDING_TIME, MOST_QUESTIONS, Match, Question};
 use super::offer::{Acceptance, Beneficiary, Offer};
 use super::quote::{DeskQuote, PriceList, Wanted};
@@ -22,7 +22,7 @@ use crate::books::{Books, Recalled, Sought};
 use crate::error::{ApiError, ErrorCode};
 use crate::http::REPLY_TIME;
 use crate::ivms101::Person;
-use crate::model::{Payee, ScannedRequest, check_id, check_text, to_text};
+use crate::model::{Payee, ScannedRequest, check_id, check_text, is_phone, to_text};
 use crate::phone_prefix::PhonePrefix;
 use crate::policy::InForce;
 
@@ -128,6 +128,14 @@ impl Partners {
         Ok((link.greeting().await?.account).address(&self.books.network(), firm))
     }
 
+    /// For the account from which `firm` offers a transfer.
+    pub async fn check_account(&self, firm: &str, account: PublicKey) -> Reply<()> {
+        match self.partner(firm)?.link.may_have(account).await? {
+            true => Ok(()),
+            false => Err(ErrorCode::Unauthorized.because(OTHER_ACCOUNT)),
+        }
+    }
+
     pub fn is_turned_away_by(&self, firm: &str) -> bool {
         (self.firms.get(firm)).is_some_and(|it| it.link.is_turned_away())
     }
@@ -187,12 +195,19 @@ impl Partners {
     }
 
     pub async fn offer(&self, firm: &str, offer: Offer) -> Reply<Acceptance> {
-        let began = Instant::now();
+        let (partner, began) = (self.partner(firm)?, Instant::now());
+        let needs_name = (offer.announcement.as_ref())
+            .is_some_and(|it| it.beneficiary.is_none() && is_phone(&it.payee));
+        let failures = partner.link.failures();
         let acceptance = self.ask(firm, &Question::Offer(offer.into())).await?;
         if began.elapsed() > SLOW_OFFER {
-            *self.partner(firm)?.slow_at.lock() = Some(Instant::now());
+            *partner.slow_at.lock() = Some(Instant::now());
         }
         match acceptance {
+            // Another of its gateways may have authorized an earlier copy of the offer, for another holder of the number.
+            Acceptance::Authorized(_) if needs_name && partner.link.failures() != failures => {
+                Ok(Acceptance::NamedOncePaid)
+            }
             Acceptance::Authorized(Some(payee)) => {
                 Ok(Acceptance::Authorized(Some(checked(firm, payee)?)))
             }

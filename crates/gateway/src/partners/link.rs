@@ -9,7 +9,9 @@ use parking_lot::Mutex;
 use reqwest::header::CONTENT_TYPE;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
+use trellis_ledger::PublicKey;
 
 use super::identity::{Certificate, Context, Envelope, Identity, Impostor};
 use super::messages::{Greeting, HOLDING_TIME, Message, PASS, PATH, VERSION};
@@ -31,6 +33,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const PASS_MS: u64 = 1_000;
 /// The longest encrypted message, in base64, and its envelope.
 const MAX_REPLY_BYTES: usize = 96 << 10;
+
+pub(super) const OTHER_ACCOUNT: &str = "another account has dealt under that name; a sponsored firm with a new account needs a new name";
 
 pub type Json = Box<RawValue>;
 type Reply<T> = Result<T, ApiError>;
@@ -59,6 +63,10 @@ pub struct Link {
     favourite: AtomicUsize,
     /// At the last attempt, all its URLs said that this gateway is unauthorized. Nobody has signed that.
     is_turned_away: AtomicBool,
+    /// How many of its messages with questions have failed at a URL. Each may have been acted on, and be sent again.
+    failures: AtomicUsize,
+    /// The address of a sponsored firm's account.
+    first_account: OnceCell<String>,
     greeted: Mutex<Option<Greeted>>,
     /// Held while it is asked for its greeting, so that a thousand remittances ask once.
     greeting: tokio::sync::Mutex<()>,
@@ -75,7 +83,7 @@ pub struct Link {
 #[derive(Clone, Copy)]
 struct Greeted {
     greeting: Greeting,
-    admin: Option<trellis_ledger::PublicKey>,
+    admin: Option<PublicKey>,
     expires_ms: u64,
 }
 
@@ -93,6 +101,8 @@ impl Link {
             urls: urls.iter().map(with_path).collect(),
             favourite: AtomicUsize::new(0),
             is_turned_away: AtomicBool::new(false),
+            failures: AtomicUsize::new(0),
+            first_account: OnceCell::new(),
             greeted: Mutex::default(),
             greeting: tokio::sync::Mutex::default(),
             answered: Mutex::default(),
@@ -105,6 +115,21 @@ impl Link {
 
     pub fn is_turned_away(&self) -> bool {
         self.is_turned_away.load(Ordering::Relaxed)
+    }
+
+    pub fn failures(&self) -> usize {
+        self.failures.load(Ordering::Relaxed)
+    }
+
+    /// A sponsor can certify a gateway of its own under its firm's name. So that name stays with the account that first used it
+    /// (trust on first use).
+    pub async fn may_have(&self, account: PublicKey) -> Reply<bool> {
+        if sponsor_of(&self.firm) == self.firm {
+            return Ok(true);
+        }
+        let named = account.address();
+        let find = || self.books.first_account_of(&self.firm, &named);
+        Ok(*self.first_account.get_or_try_init(find).await? == named)
     }
 
     /// It is used no longer than its certificate holds, so revoking a stolen gateway also ends its reading.
@@ -128,6 +153,10 @@ impl Link {
                 &self.firm,
                 "it runs an older release of Trellis, and must be upgraded before it can deal with this one",
             ));
+        }
+        let account = greeting.account.address(&self.books.network(), &self.firm);
+        if !self.may_have(account).await? {
+            return Err(unavailable(&self.firm, OTHER_ACCOUNT));
         }
         *self.greeted.lock() = Some(Greeted {
             greeting,
@@ -228,6 +257,9 @@ impl Link {
                 }
                 Err(error) => error.to_string(),
             };
+            if matches!(message, Message::Ask(_) | Message::Private(_)) {
+                self.failures.fetch_add(1, Ordering::Relaxed);
+            }
         }
         self.is_turned_away.store(is_turned_away, Ordering::Relaxed);
         Err(unavailable(&self.firm, &trouble))

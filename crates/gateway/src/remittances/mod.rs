@@ -55,7 +55,8 @@ pub struct Counterparts {
 }
 
 impl Counterparts {
-    pub fn new(
+    pub async fn new(
+        books: &Books,
         settings: &config::Remittances,
         partners: Arc<Partners>,
         payees: Arc<Payees>,
@@ -69,7 +70,7 @@ impl Counterparts {
             desk,
             prices,
             claims,
-            standing: Standing::default(),
+            standing: Standing::recall(books).await,
             is_issuer: settings.reserve_customer.is_some(),
             default_desk: settings.default_desk.clone(),
         }

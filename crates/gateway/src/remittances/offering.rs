@@ -144,7 +144,10 @@ impl Remittances {
         if !matches!(&outcome, Ok(Some(answered)) if plan.has_paid(answered)) {
             let _ = plan.abandoned.set(());
             if let Some(others) = &self.counterparts {
-                others.standing.note_failure(&plan.conduct, &plan.firm);
+                others
+                    .standing
+                    .note_failure(&self.books, &plan.conduct, &plan.firm)
+                    .await;
             }
         }
         outcome

@@ -1,13 +1,14 @@
 //! Which desks have failed to keep to their quotes.
 //!
 //! A quote sets no money aside, so a desk could win every comparison with a price at which it never trades. One that fails is
-//! passed over for a minute, and four times as long for each further failure. Each gateway keeps this in memory, by itself.
+//! passed over for a minute, and four times as long for each further failure. Each gateway goes by its memory, which it fills from the books as it starts.
 
 use std::collections::HashMap;
 
 use parking_lot::Mutex;
 use trellis_books::DAY_MS;
 
+use crate::books::{Books, Penalty};
 use crate::clock::now_ms;
 use crate::error::{ErrorCode, Reply};
 use crate::partners::DeskQuote;
@@ -22,31 +23,41 @@ const LAST_MOMENTS_MS: u64 = 3_000;
 #[derive(Default)]
 pub struct Standing(Mutex<HashMap<String, Penalty>>);
 
-#[derive(Default)]
-struct Penalty {
-    length_ms: u64,
-    until_ms: u64,
-}
-
 impl Standing {
+    /// No money rests on a penalty, so a database that fails only forgives the desks.
+    pub async fn recall(books: &Books) -> Standing {
+        let warn = |error: &_| tracing::warn!(%error, "the desks' penalties cannot be read");
+        Standing(
+            books
+                .penalties()
+                .await
+                .inspect_err(warn)
+                .unwrap_or_default()
+                .into(),
+        )
+    }
+
     pub fn passed_over_until(&self, desk: &str, now_ms: u64) -> Option<u64> {
         Some(self.0.lock().get(desk)?.until_ms).filter(|it| *it > now_ms)
     }
 
-    pub fn note_failure(&self, conduct: &Conduct, payees_firm: &str) {
+    pub async fn note_failure(&self, books: &Books, conduct: &Conduct, payees_firm: &str) {
         for firm in conduct.culprits(payees_firm) {
-            self.blame(firm, now_ms());
+            if let Some(penalty) = self.blame(firm, now_ms())
+                && let Err(error) = books.keep_penalty(firm, penalty).await
+            {
+                tracing::warn!(%error, firm, "a restart will end this desk's penalty");
+            }
         }
     }
 
     /// Failures during a penalty are of quotes from before it, and add nothing.
-    fn blame(&self, desk: &str, now_ms: u64) {
+    fn blame(&self, desk: &str, now_ms: u64) -> Option<Penalty> {
         let mut all = self.0.lock();
         let penalty = all.entry(desk.into()).or_default();
-        let length_ms = match now_ms.checked_sub(penalty.until_ms) {
-            None => return,
-            Some(MEMORY_MS..) => FIRST_PENALTY_MS,
-            Some(_) => (4 * penalty.length_ms).min(DAY_MS),
+        let length_ms = match now_ms.checked_sub(penalty.until_ms)? {
+            MEMORY_MS.. => FIRST_PENALTY_MS,
+            _ => (4 * penalty.length_ms).min(DAY_MS),
         };
         let until_ms = now_ms + length_ms;
         *penalty = Penalty {
@@ -58,6 +69,7 @@ impl Standing {
             seconds = length_ms / 1_000,
             "a quoted trade failed, so this firm's quotes are passed over"
         );
+        Some(*penalty)
     }
 }
 

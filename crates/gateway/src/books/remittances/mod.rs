@@ -2,6 +2,7 @@
 
 mod described;
 mod inquiries;
+mod known_partners;
 mod offers;
 mod owners;
 mod rates;
@@ -14,6 +15,7 @@ use trellis_books::Posted;
 
 pub use self::described::Described;
 pub use self::inquiries::{Asker, Disclosure, Inquiries, Inquiry};
+pub use self::known_partners::Penalty;
 pub use self::offers::{Offered, Offers};
 pub use self::owners::{as_banks_print, issuers_order_id, owner_of_credit, redemption_id};
 pub use self::rates::{Price, Tariff};
