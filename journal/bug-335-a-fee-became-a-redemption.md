@@ -14,3 +14,5 @@
 An honest redemption that 0.2.0 paid and did not take in looks just like a fee. It now gets the problem `declined`, until the issuer refunds it.
 
 **Test.** `tests/gateway/treasury_owns_its_parts.test.js`: "a customer's remittance to the reserve cannot be claimed as a redemption, even once its details are lost". `tests/releases/treasury.test.js` does the same on books that 0.2.0 wrote.
+
+**Since then** the issuer marks the redemptions, and not the other remittances: see [bug 1462](bug-1462-a-change-of-reserve-made-a-fee-a-redemption.md).

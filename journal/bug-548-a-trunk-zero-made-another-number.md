@@ -7,8 +7,7 @@
 **The cause.** Only the exact text `(0)` was caught.
 
 **The fix.** An import refuses a zero after the country code, and gives the number without it. Nine countries whose numbers can begin with a zero are excepted.
-The first attempt refused every such zero, and so the made-up numbers of the fault campaign. Now the zero must be set apart from the code, or be followed by at least nine digits.
-
-**The cost.** A shorter number that is written with no spaces still passes. The API refuses such a number too, if it is new for the customer, and keeps those that it has.
+The API refuses such a number too, if it is new for the customer, and keeps those that it has. North America has no trunk zero, and is excepted too.
+For a while, a zero before fewer than nine digits passed, as in `+64021123456`, because the fault campaign's made-up numbers had one. Those numbers were wrong, and have been changed.
 
 **The test.** `tests/gateway/files.test.js` and `the_right_payee.test.js`, which failed before.

@@ -8,3 +8,5 @@
 
 **What was weighed.** Nothing was built. Counting them apart changes posting, so rebuilt books would reopen failed rows of completed payouts, and pay them. Nor can the gateway retry such a row by itself: the record retries all failed rows,
 also those that the firm has since ordered anew. A fix needs a new kind of record.
+
+**The test.** `a_row_that_was_retried_is_still_tried_again_after_a_lapse`, which is expected to fail.

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { outcome, stallScreening } from "./partner_firms.js";
 import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
@@ -63,4 +64,12 @@ test("a reply of the screening service that is not of the documented form allows
     firm.receiver.screen = () => reply;
     assert.equal(outcome(await send(JSON.stringify(reply))), "held");
   }
+});
+
+knownBug(704, test)("in a stall, a payment is answered after 10 s, even if screening takes all of those", async () => {
+  await Promise.all(network.nodes.map((node) => node.signal("SIGSTOP")));
+  firm.receiver.screen = () => new Promise(() => {});
+  const began = performance.now();
+  await send("unscreened");
+  assert.ok(performance.now() - began < 12_000);
 });

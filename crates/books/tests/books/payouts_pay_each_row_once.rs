@@ -269,6 +269,24 @@ fn a_row_whose_transfer_lapses_is_tried_twice_more() {
 }
 
 #[test]
+#[should_panic(expected = "its first lapse has failed it")] // Expected to fail: bug 725.
+fn a_row_that_was_retried_is_still_tried_again_after_a_lapse() {
+    let mut it = running();
+    for attempt in 1..=2 {
+        it.record(NORTH, row(1, attempt, "nobody"));
+        it.record(NORTH, steer(Retry));
+    }
+    let remittance = it
+        .net
+        .remittance(NORTH, &key_of(1, 3), "ann", EAST, usd(20));
+    it.record(NORTH, remittance);
+    assert_eq!(payout(&mut it).counts.pending, 1);
+    it.pass_ms(2 * LIFETIME_MS);
+    let failed = payout(&mut it).counts.failed;
+    assert_eq!(failed, 0, "its first lapse has failed it");
+}
+
+#[test]
 fn books_that_have_loaded_a_payout_and_not_its_part_ask_for_that() {
     let mut it = running();
     it.record(NORTH, row(1, 1, "bob"));
