@@ -55,7 +55,9 @@ pub fn other_side(entry: &Entry) -> Markup {
 /// What its sender said that it is for.
 pub fn remarks(payment: &IncomingPayment) -> Markup {
     let told = REMARKS.map(|it| payment.entry.details.get(it));
-    html! { @for text in payment.reference.iter().chain(told.into_iter().flatten()) { div { bdi { (text) } } } }
+    let mut texts = Vec::from_iter(payment.reference.iter().chain(told.into_iter().flatten()));
+    texts.dedup();
+    html! { @for text in texts { div { bdi { (text) } } } }
 }
 
 /// Says so if a credit cannot be spent.
