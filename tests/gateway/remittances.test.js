@@ -152,16 +152,18 @@ test("a partner can refund only what was sent to it", async () => {
   assert.equal((await linkTo(north).ask(await offerOf(north, announcement(id, { is_refund: true })))).Err.code, "declined");
 });
 
-test("a partner's unpaid offers keep nobody else from paying a request", async () => {
+test("a partner's unpaid offers keep nobody else from paying a request", async (t) => {
   const { id, qr } = await east.settle("/v1/payment-requests", { to: "bob", amount: "0.01", asset: "USD" });
   const offer = async () => linkTo(east).ask(await offerOf(east, announcement(id, { is_request: true })));
-  const offers = [await offer()];
-  const offering = setInterval(() => offers.push(offer().catch(() => {})), 100);
-  const paying = eventually("the request is paid", async () => {
+  let authorized = 0;
+  const offers = [];
+  const offering = setInterval(() => offers.push(offer().then((it) => it?.Ok && authorized++, () => {})), 100);
+  t.after(() => (clearInterval(offering), Promise.all(offers)));
+  await eventually("one of its offers has followed another", () => authorized > 1);
+  const paid = await eventually("the request is paid", async () => {
     const { body } = await south.send("POST", "/v1/payment-requests/pay", { from: "ann", qr, amount: "0.01", asset: "USD" }, { key: id });
     return !body.retry && body;
-  }, 60_000);
-  const paid = await paying.finally(() => (clearInterval(offering), Promise.all(offers)));
+  });
   assert.equal(paid.status, "confirmed", paid.code);
 });
 
