@@ -30,10 +30,7 @@ Five of the 21 were false alarms: its clients never decided the credits that a r
 
 - Bug 823 probably also follows from a plain disk budget, once 65,536 headers are pruned. By reading, it does so only while the archive is down: a pruned header is read in the background, and the next request is answered. That was not staged.
 - Some replies of gateways took over 21 s on starved processors. Only those in a stall were traced (1007).
-- Bug 335 may come back if an existing customer becomes the reserve.
-- A cancelled funding stays `paying` at the issuer until a person decides its review.
-- The row `ana,1,200.00` under the heading `to,note,amount` is read as 200.00.
-- The treasury's form may share bug 1042. The SDK's `exchange` may drop `wants.reference`.
+- The SDK's `exchange` may drop `wants.reference`.
 - An archive once failed its audit just after its node had crossed a restart by snapshot.
 - A gateway's reads once got `try_later` while `/ready` passed, as both its nodes restarted in a stall.
 - The first order after a restart that gave up a wallet's baton once ended `expired`.
