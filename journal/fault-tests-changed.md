@@ -565,7 +565,7 @@ A read now needs a node's word that the books are not behind (bug 537), which ch
 - The twin in `new_assets.test.js` had no node. It now has one that names its last ledger, and answers nothing else. The assertions are the same.
 - Under its third lie, the trial `gateway-liar` wanted the balances from before a confirmed deposit. It now wants `try_later`, as `seals.test.js` does. Books that had believed the lie would answer.
 
-## From `1c841369` to `ca9baec9`
+## From `1c841369` to `11236f63`
 
 These verdicts are model-labelled. The reader wrote none of the changes, read their diffs, and ran nothing. New tests, the deleted scripts of open bugs and most tests inside source files were not read.
 
@@ -576,6 +576,7 @@ These verdicts are model-labelled. The reader wrote none of the changes, read th
 | `d407c3e8` | `skipSyncs` in `databases`, `webhooks`, `slow_partners`, `a_partner_hangs` and `tutorial`, which had failed with slow syncs. Also in `lies_cost_little`, `decisions`, `directory`, `the_right_payee` and `partners_in_the_present`, which had not | More syncs on a timed path, such as the 5 s of a failover. A lease that is renewed late behind commits. Races whose window is a commit. It applies to the untimed tests of those files too | Skip syncs only where a probe finds the disk slow |
 | `d407c3e8` | `best_quote` | A real desk that answers a comparison too late, since a front answers for it | Made in `f3b6b219`, which mends the cause and compares two real desks, though without syncs |
 | `d407c3e8` | `api`, with a lifetime of 120 s | A fault in the rule that a short lifetime lowers a quote's least life | Made in `ca9baec9` |
+| `f8a6e544`, `cd131a7e` | Bug 1151, in `remittances` | The bug's own symptom, that the first request fails. The payer now tries for 120 s, and the offers are paced | Keep the form with one request, and list the bug until that passes |
 | `f074f735` | The receipt of bug 1025, in `a-snapshot-hides-no-change` | Any wrong reply, since a `racy` mark passes either way. The old form expected a fallback that was taken out | Outside the mark, require `try_later` or the payment's own map |
 | `afd8ce72` | The start from a snapshot, in the same file | A node that seldom uses a snapshot, since it is wiped again until it does | Allow three tries |
 | `b1d297eb` | `lost_and_replaced_keys` | A recovery that the command drafts without the sponsor, sends unsigned, or signs without showing the new holder | Put the three assertions back |
@@ -600,9 +601,10 @@ These verdicts are model-labelled. The reader wrote none of the changes, read th
 | `a616390a`, `ac072ae0`, `446ced5e` | More assertions | Stricter |
 | `aebfd35c`, `d407c3e8`, `9d83e703`, `94d59951` | The SDK's build, ports, midnight, the receiver's thread, and the campaign's new option | As strict |
 | `6fdaf06f`, `e116af06`, `a0a68295` | The tests of restores and rebuilds | Stricter. That of bug 1147 passes with the spare copy kept, and no longer shows that the counts go back without it |
+| `77549d18` to `11236f63` | The other tests of partners, payouts and treasuries | As strict or stricter |
 | `461db493`, `c1ec0b72` | The simulator's check of seals, and the copies in the test of forks | As strict |
 
-### The limits that `447f0b94` says have no fix
+### The limits that `447f0b94` and `11236f63` say have no fix
 
 | Bug | Verdict on the argument |
 | --- | --- |
@@ -611,3 +613,5 @@ These verdicts are model-labelled. The reader wrote none of the changes, read th
 | 1065 | Unsound. An import could report no success until a gateway has its rows |
 | 1123 | Doubtful. The books cannot show the lack, but a gateway could wait for the operator's word |
 | 1062, 1120, 1127, 1128, and the stolen seed | Sound, given the promises of erasure and of rebuilding from the ledger |
+| 537 | Unsound. That reads go on in a stall is a choice, and refusing them would cost only availability |
+| 1146 | Sound |
