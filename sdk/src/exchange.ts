@@ -67,6 +67,17 @@ export function checkReference(draft: Payment, { reference }: Terms): void {
   check(agrees, "unfair", "the draft's reference is not that of this wallet's order");
 }
 
+/** The terms of the first leg, with the reference of whichever order has one. */
+export function firstLegOf(gives: Terms, wants: Terms): Terms {
+  const [reference = gives.reference, other = reference] = [gives.reference, wants.reference].filter((it) => it.length);
+  check(
+    hex.encode(reference) === hex.encode(other),
+    "malformed",
+    "an exchange has one reference; give both orders the same, or one of them none",
+  );
+  return { ...gives, reference };
+}
+
 /** What was added to `own` to make `whole`. */
 export function otherLeg(whole: Payment, own: Payment): Payment {
   check(!whole.accountAction, "unfair", "the other party made the payment an action of a settlement account");

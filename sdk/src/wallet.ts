@@ -16,6 +16,7 @@ import {
   checkLeg,
   checkReference,
   checkSignedByOthers,
+  firstLegOf,
   joinLegs,
   otherLeg,
 } from "./exchange.js";
@@ -160,7 +161,7 @@ export class Wallet {
       return whole;
     };
     const { released, paid } = this.#once(idempotencyKey, "exchange", [gives, wants], async (asked) =>
-      this.#sign(asked, await this.#draft(gives, HALF, complete), true),
+      this.#sign(asked, await this.#draft(firstLegOf(gives, wants), HALF, complete), true),
     );
     // If it was not released, `paid` says why.
     const record = await released.catch(() => undefined);

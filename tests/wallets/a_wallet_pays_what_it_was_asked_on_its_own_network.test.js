@@ -39,6 +39,17 @@ describe("a wallet", { concurrency: 4, timeout: 300_000 }, () => {
     assert.deepEqual(await Promise.all(staff.map((it) => holdings(network, it))), ["10.00 USD", "20.00 USD", "30.00 USD"]);
   });
 
+  test("gives an exchange the reference of what it wants, and refuses two references", async () => {
+    const open = async (...funds) => sdkWallet(site, network, await fundedKey(network, ...funds), [node.api]);
+    const [{ wallet, connection }, { wallet: desk }] = [await open("100"), await open("1000", "KES")];
+    const [dollars, shillings] = [order(desk.address, 100n), order(someone(), 12_900n, connection.asset("KES"))];
+    const counterparty = { offer: (it) => desk.offer("1", it, shillings, dollars), countersign: (it) => desk.countersign("1", it) };
+    const send = (key, gives) => wallet.exchange(key, gives, { ...shillings, reference: "invoice 7" }, counterparty);
+    const { payment } = await connection.receipt((await send("one", dollars)).id);
+    assert.equal(new TextDecoder().decode(payment.reference), "invoice 7");
+    await assert.rejects(send("two", { ...dollars, reference: "trade 2" }), { kind: "malformed" });
+  });
+
   test("drafts a joint payment as it stood at the call, and shares no memory with a caller's buffer", async () => {
     const seed = randomBytes(32);
     const [written, key] = [seed.toString("hex"), new Key(seed)];
