@@ -3,10 +3,9 @@
 
 import { concatBytes } from "@noble/hashes/utils.js";
 import { type Answer, type ApiError, type Outcome, outcomeOf } from "./api.js";
-import { UnknownRestart } from "./error.js";
 import { Hedging } from "./hedging.js";
 import { fateByInputs, forgotten } from "./lapse.js";
-import { type Node, type Nodes, PATIENCE_MS, Refusal, isForGood, sleep, unavailable } from "./nodes.js";
+import { type Node, type Nodes, Refusal, isForGood, sleep, unavailable } from "./nodes.js";
 import type { Notary, Tally } from "./notary.js";
 import { decodePayment, paymentId } from "./payment.js";
 
@@ -27,7 +26,6 @@ interface Parcel {
   /** The URLs of the nodes that have called it `unknown`. */
   unknownAt: Set<string>;
   tally: Tally;
-  beganMs: number;
 }
 
 export class Courier {
@@ -52,7 +50,6 @@ export class Courier {
         refusals: new Map(),
         unknownAt: new Set(),
         tally: { words: new Map(), mayBeGivenUp },
-        beganMs: performance.now(),
       });
       if (!this.#isSending) void this.#drain();
     });
@@ -139,9 +136,6 @@ export class Courier {
     const queues = this.#weighing.get(node.url) ?? Array(RECEIPTS_AT_ONCE).fill(Promise.resolve());
     const weighed = queues[0].then(weigh).catch((doubt: unknown) => {
       if (isForGood(doubt)) parcel.refusals.set(node.url, doubt);
-      // The other nodes may be those that the restart left out.
-      const isHopeless = doubt instanceof UnknownRestart && performance.now() > parcel.beganMs + PATIENCE_MS;
-      if (isHopeless && open.delete(parcel)) parcel.reject(doubt);
     });
     this.#weighing.set(node.url, [...queues.slice(1), weighed]);
     return weighed;

@@ -142,8 +142,8 @@ export class History {
       const unrecorded = await this.#lacking(spends.flatMap(({ payment }) => payment ?? []));
       const lost = spends.find(({ payment }) => payment === unrecorded[0]);
       if (lost) {
-        const proof = await this.network.notary.receipt(node, lost.payment!, lost.ledger).catch(() => undefined);
-        return { asOf, unrecorded, isPartial: false, isProved: Boolean(proof?.payment.signers.includes(this.owner)) };
+        const sealed = await this.network.notary.sealedPayment(node, lost.payment!, lost.ledger).catch(() => undefined);
+        return { asOf, unrecorded, isPartial: false, isProved: Boolean(sealed?.signers.includes(this.owner)) };
       }
       const counted = page.entries.filter((it) => held && it.ledger <= held.as_of);
       for (const { asset, received, spent } of counted.flatMap((it) => it.movements)) {

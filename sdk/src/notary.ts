@@ -8,7 +8,7 @@ import type { Hex } from "./codec.js";
 import { confirmationsIn } from "./confirmations.js";
 import { UnknownRestart, check } from "./error.js";
 import { type Genesis, networkOf } from "./genesis.js";
-import { updateMap } from "./maps.js";
+import { onSurvivorsWord, updateMap } from "./maps.js";
 import { type Node, type Nodes, Refusal } from "./nodes.js";
 import type { Payment } from "./payment.js";
 import { type Header, type Receipt, type Verifier, headerHash, paymentIn } from "./receipt.js";
@@ -35,9 +35,16 @@ interface Sealed {
   all?: { url: string; firstOutputs: Promise<Map<Hex, number> | undefined> };
 }
 
+interface Shown {
+  receipt: Receipt;
+  payment: Payment;
+}
+
 export class Notary {
   readonly witnesses: number;
   readonly network: Hex;
+  /** So many firms include an honest one. */
+  readonly #enoughFirms: number;
   /** Whether a node has been asked for changes of the trust map, since anything last hinted at one. */
   #isCurrent = false;
   /** By sequence, oldest first. */
@@ -50,7 +57,8 @@ export class Notary {
     private readonly verifier: Verifier,
   ) {
     this.network = networkOf(genesis);
-    this.witnesses = Math.min(Math.max(1, genesis.charter.safety_margin) + 1, nodes.round().length);
+    this.#enoughFirms = Math.max(1, genesis.charter.safety_margin) + 1;
+    this.witnesses = Math.min(this.#enoughFirms, nodes.round().length);
   }
 
   /** The restarts that it has seen take effect, by the maps that they halted. */
@@ -64,43 +72,49 @@ export class Notary {
 
   /** Takes a node's word for the fate of payment `id`. Throws unless a receipt or enough nodes bear it out. */
   async weigh({ words, mayBeGivenUp }: Tally, node: Node, id: Hex, word: Outcome): Promise<Outcome> {
+    // If it has said so before, the other nodes have had their turns in between.
+    const insists = words.has(node.url) && areAlike(word, words.get(node.url)!);
     words.set(node.url, word);
     const agreeing = () => [...words.values()].filter((other) => areAlike(word, other)).length;
-    try {
-      const outcome = word.status === "confirmed" ? await this.#prove(node, id, word.ledger) : word;
-      if ((word.status === "confirmed" && !mayBeGivenUp) || agreeing() >= this.witnesses) return outcome;
-    } catch (doubt) {
-      // An only node is its own witness just where no honest node could give a proof that this wallet can check.
-      if (agreeing() >= Math.max(this.witnesses, doubt instanceof UnknownRestart ? 1 : 2)) return word;
-      throw doubt;
-    }
-    throw new Refusal({
-      code: "unwitnessed",
-      retry: false,
-      message: `too few other nodes bear out its answer "${word.status}"`,
+    const isWitnessed = agreeing() >= this.witnesses;
+    // An only node is its own witness just where no honest node could give a proof.
+    if (isWitnessed && (word.status !== "confirmed" || agreeing() > 1)) return word;
+    if (word.status !== "confirmed") throw unwitnessed(word);
+    const { header, first_output } = await this.#prove(node, id, word.ledger).catch(async (doubt) => {
+      // The other nodes may be those that the restart left out.
+      const isUnopposed = isWitnessed || (insists && agreeing() === words.size);
+      if (!(doubt instanceof UnknownRestart && isUnopposed)) throw doubt;
+      return (await this.#survivorsReceipt(node, id, word.ledger)).receipt;
     });
+    if (mayBeGivenUp && !isWitnessed && !this.verifier.outlastsRestarts(header)) throw unwitnessed(word);
+    return { status: "confirmed", ledger: header.sequence, first_output };
   }
 
-  async #prove(node: Node, id: Hex, ledger: number): Promise<Outcome> {
+  /** The payment `id`. Throws unless a quorum or a restart's survivors have sealed that `ledger` applied it. */
+  async sealedPayment(node: Node, id: Hex, ledger: number): Promise<Payment> {
+    const { payment } = await this.#receipt(node, id, ledger).catch((doubt) =>
+      doubt instanceof UnknownRestart ? this.#survivorsReceipt(node, id, ledger) : Promise.reject(doubt),
+    );
+    return payment;
+  }
+
+  async #prove(node: Node, id: Hex, ledger: number): Promise<Pick<Receipt, "header" | "first_output">> {
     const sealed = this.#sealed.get(ledger);
     if (sealed && sealed.receipts >= Math.max(FEW_RECEIPTS, sealed.header.confirmed_count / LISTED_PER_RECEIPT)) {
       sealed.all ??= { url: node.url, firstOutputs: confirmationsIn(node, sealed.header).catch(() => undefined) };
       // No node waits for a list that another is slow to give.
       const first_output = sealed.all.url === node.url ? (await sealed.all.firstOutputs)?.get(id) : undefined;
-      if (first_output !== undefined) return { status: "confirmed", ledger, first_output };
+      if (first_output !== undefined) return { header: sealed.header, first_output };
     }
-    const { receipt } = await this.receipt(node, id, ledger);
-    return { status: "confirmed", ledger: receipt.header.sequence, first_output: receipt.first_output };
+    return (await this.#receipt(node, id, ledger)).receipt;
   }
 
   /** The node's proof that `ledger` has applied the payment `id`. */
-  async receipt(node: Node, id: Hex, ledger: number): Promise<{ receipt: Receipt; payment: Payment }> {
+  async #receipt(node: Node, id: Hex, ledger: number): Promise<Shown> {
     try {
       if (!this.#isCurrent) await updateMap(node, this.verifier);
-      const path = `/v1/payments/${id}/receipt?ledger=${ledger}&map_after=${this.verifier.sequence}`;
-      const { receipt } = await node.get<{ receipt: Receipt }>(path);
-      const [proved, header] = [paymentIn(this.network, receipt), headerHash(receipt.header)];
-      check(proved.id === id, "unproved", "its receipt is for another payment");
+      const { receipt, payment } = await this.#fetch(node, id, ledger, this.verifier);
+      const header = headerHash(receipt.header);
       let sealed = this.#sealed.get(receipt.header.sequence);
       if (sealed?.hash !== header) {
         check(this.verifier.isConvincedBy(receipt), "unproved", "its receipt has too few seals");
@@ -110,12 +124,38 @@ export class Notary {
       }
       sealed.receipts++;
       this.#isCurrent ||= this.verifier.hasMapOf(receipt.header);
-      return { receipt, payment: proved.payment };
+      return { receipt, payment };
     } catch (error) {
       this.#isCurrent = false;
       throw error;
     }
   }
+
+  /** The same, from beyond a restart that the wallet was not given. Its survivors' seals stand in for witnesses. */
+  async #survivorsReceipt(node: Node, id: Hex, ledger: number): Promise<Shown> {
+    const reader = await onSurvivorsWord(node, this.verifier, this.#enoughFirms).catch((doubt) => {
+      throw doubt instanceof UnknownRestart
+        ? new Refusal({ code: "unwitnessed", retry: false, message: doubt.message })
+        : doubt;
+    });
+    const shown = await this.#fetch(node, id, ledger, reader);
+    check(reader.isConvincedBy(shown.receipt), "unproved", "its receipt has too few seals");
+    return shown;
+  }
+
+  /** Asks for the seals that `reader` needs, and checks all but those. */
+  async #fetch(node: Node, id: Hex, ledger: number, reader: Verifier): Promise<Shown> {
+    const path = `/v1/payments/${id}/receipt?ledger=${ledger}&map_after=${reader.sequence}`;
+    const { receipt } = await node.get<{ receipt: Receipt }>(path);
+    const proved = paymentIn(this.network, receipt);
+    check(proved.id === id, "unproved", "its receipt is for another payment");
+    return { receipt, payment: proved.payment };
+  }
+}
+
+function unwitnessed({ status }: Outcome): Refusal {
+  const message = `too few other nodes bear out its answer "${status}"`;
+  return new Refusal({ code: "unwitnessed", retry: false, message });
 }
 
 /** Honest nodes can differ on why a payment has failed. */

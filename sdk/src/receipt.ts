@@ -17,6 +17,7 @@ import {
   type TrustMap,
   convinces,
   edited,
+  leadsTo,
   mapHash,
   speakFor,
   trustMap,
@@ -170,13 +171,7 @@ export class Verifier {
   /** The hashes of those maps of the chain that a restart led on from. */
   crossed(): Set<Hex> {
     const isCrossed = (restart: Restart) =>
-      this.#maps.some(({ header }, count) => {
-        const before = this.#mapAfter(count);
-        return (
-          mapHash(before) === restart.map &&
-          mapHash(edited(before, { firm: "", change: { restart } })) === header.trust_map
-        );
-      });
+      this.#maps.some(({ header }, count) => leadsTo(restart, this.#mapAfter(count), header.trust_map));
     return new Set(this.restarts.filter(isCrossed).map(({ map }) => map));
   }
 
@@ -190,12 +185,25 @@ export class Verifier {
     return trust_map === mapHash(this.#mapAfter(this.#maps.length));
   }
 
+  /** Whether none of its restarts can have given up the ledger with this sealed header. */
+  outlastsRestarts(header: Header): boolean {
+    const lastMs = this.#maps.at(-1)?.header.close_time_ms ?? 0;
+    return !this.anewForARestart() && this.hasMapOf(header) && header.close_time_ms >= lastMs;
+  }
+
+  /** A copy that is also willing to follow these restarts. */
+  alsoGiven(restarts: Restart[]): Verifier {
+    return new Verifier(this.genesis, this.firm, this.#maps, [...this.restarts, ...restarts]);
+  }
+
   /** Takes in the next change of the map, as a node lists it. */
   follow({ header, seals, edit, commits = [] }: MapChange): void {
     const { restart } = edit.change;
-    const isKnown = !restart || this.restarts.some(({ map }) => map === restart.map);
+    const before = this.#mapAfter(this.#maps.length);
+    // Several plans can be made for one map. The header names the map that its own has led to.
+    const isKnown = !restart || this.restarts.some((given) => leadsTo(given, before, header.trust_map));
     if (!isKnown) throw new UnknownRestart(header.sequence);
-    this.#skipTo({ header, seals, commits, map: edited(this.#mapAfter(this.#maps.length), edit) });
+    this.#skipTo({ header, seals, commits, map: edited(before, edit) });
   }
 
   /** Moves on through those of the receipt's maps that are newer, and checks it under the newest. Throws if it fails. */

@@ -153,6 +153,11 @@ export function edited(map: TrustMap, { firm: editor, change }: Edit): TrustMap 
   return { firms: change.admit ? [...firms, change.admit] : firms };
 }
 
+/** Whether `restart` is a plan for `map`, and makes of it the map with the hash `next`. */
+export function leadsTo(restart: Restart, map: TrustMap, next: Hex): boolean {
+  return mapHash(map) === restart.map && mapHash(restarted(map, restart)) === next;
+}
+
 function restarted(map: TrustMap, { gone, quorum_sets }: Restart): TrustMap {
   const smaller = edited(map, { firm: "", change: { expel: gone } });
   return quorum_sets.reduce((map, { firm, trusts }) => edited(map, { firm, change: { trust: trusts } }), smaller);

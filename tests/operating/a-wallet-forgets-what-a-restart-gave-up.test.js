@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Key, Network, Wallet } from "../../sdk/dist/src/index.js";
-import { knownBug } from "../known_bugs.js";
 import { memoryJournal, order } from "../wallets/users.js";
 import { Firms, allNeed, eventually } from "./firms.js";
 import { backUp } from "./going_back.js";
@@ -62,21 +61,17 @@ test("after a restart that gave up ledgers", async (t) => {
     });
     const misled = await openSdk(restarts, [liar, it.url("b-1")], lostJournal, null);
     assert.notEqual((await misled.wallet.pay("rent", order(stall, 4_000n)).catch((error) => error)).status, "confirmed");
-    await knownBug(1086, t.test.bind(t))("even if the payment was still unanswered at the restart", async () => {
+    await t.test("even if the payment was still unanswered at the restart", async () => {
       delete lostJournal.records.get("order/rent").outcome;
       const { wallet } = await openSdk(restarts, [liar, it.url("b-1")], lostJournal, null);
       assert.notEqual((await wallet.pay("rent", order(stall, 4_000n)).catch((error) => error)).status, "confirmed");
     });
   });
 
-  await t.test("a wallet that lacks the restart, and whose second node is gone, names the restart", { timeout: 120_000 }, async (t) => {
-    const payer = Key.generate();
-    await it.ok(`wallet issue mint ${payer.address} 1 USD`);
-    const unaware = await Network.connect({ network: it.network, nodes: [it.url("a-1"), it.url("c-1")], firm: "a" });
-    t.after(() => unaware.close());
-    const ended = await (await Wallet.open(unaware, payer, memoryJournal())).pay("tea", order(stall, 1n)).catch((error) => error);
-    assert.match(ended.message, /was restarted/);
-    await knownBug(1092, t.test.bind(t))("and gives the payment its answer", () => assert.equal(ended.status, "confirmed"));
+  await t.test("a wallet that was given another plan for the same map and survivors follows none", async () => {
+    const other = { ...restarts[0], gone: ["c"] };
+    const { network } = await openSdk([other], undefined, memoryJournal(), null);
+    await assert.rejects(network.updateRulebook(), /was restarted/);
   });
 });
 

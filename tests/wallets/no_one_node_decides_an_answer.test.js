@@ -34,6 +34,16 @@ describe("a wallet whose first node lies", { concurrency: 4, timeout: 300_000 },
       assert.notEqual(await (await start()).wallet.pay("rent", undefined, { answer: ANSWERS[1] }), "rejected");
     });
 
+    test(`does not believe a false confirmation behind a restart that its only node makes up, in ${kind}`, async () => {
+      const { header } = (await (await fetch(`${node.api}/v1/rulebook?firm=north`)).json()).sealed;
+      const restart = { map: header.trust_map, safety_margin: 1, survivors: ["north"], gone: ["east"], quorum_sets: [] };
+      const edit = { network: network.hash, firm: "", serial: 1, expiry_ms: 1, change: { restart } };
+      const lie = (path, reply) => void (path === "/v1/trust/changes" && isSent && reply.changes.push({ header, edit, seals: [] }));
+      let isSent = false;
+      const answer = () => ((isSent = true), ANSWERS[0]);
+      assert.match(await (await start()).wallet.pay("rent", lie, { answer }).catch(String), /was restarted/);
+    });
+
     test(`is not stopped by a payment that the node makes up, in ${kind}`, async () => {
       const { wallet } = await start();
       const madeUp = { ledger: 2 ** 40, payment: "ab".repeat(32), movements: [{ asset: 0, spent: "5", received: "0" }] };

@@ -127,6 +127,14 @@ impl Verifier {
         halted.collect()
     }
 
+    /// Whether none of its restarts can have given up the ledger with this sealed header.
+    pub fn outlasts_restarts(&self, header: &Header) -> bool {
+        let last_ms = self.maps.last().map_or(0, |it| it.header.close_time_ms);
+        self.anew_for_a_restart().is_none()
+            && header.trust_map == self.newest.roster.hash()
+            && header.close_time_ms >= last_ms
+    }
+
     /// Takes in the next change of the map, as a node lists it.
     pub fn follow(&mut self, change: &MapChange) -> Result<(), FollowError> {
         let before = self.newest.clone();

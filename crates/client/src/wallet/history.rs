@@ -265,8 +265,8 @@ impl History<'_> {
             .iter()
             .find(|it| it.payment == Some(id))
             .map_or(0, |it| it.ledger);
-        let receipt = self.notary.receipt(node, id, ledger).await;
-        receipt.is_ok_and(|it| it.payment.view().lists_signer(self.owner))
+        let payment = self.notary.sealed_payment(node, id, ledger).await;
+        payment.is_some_and(|it| it.view().lists_signer(self.owner))
     }
 
     /// Whether a node that has forgotten old ledgers has all those in which a lost payment could be. `has_paid` says that it

@@ -4,14 +4,12 @@
 //! proves a confirmation. Nothing proves a failure, so that takes *witnesses*: more nodes than firms may lie.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
 
 use parking_lot::Mutex;
-use trellis_ledger::trust::FollowError;
+use trellis_ledger::trust::{FollowError, Follower};
 use trellis_ledger::{Genesis, Hash, Payment, Receipt, Verifier};
 
-use super::nodes::PATIENCE;
-use super::proof::updated;
+use super::proof::{more_than_may_lie, on_survivors_word, updated};
 use super::word::{Asking, final_word};
 use super::{Attempt, Nodes, Outcome};
 use crate::{Client, ClientError};
@@ -20,22 +18,33 @@ use crate::{Client, ClientError};
 pub struct Notary {
     nodes: Nodes,
     network: Hash,
-    witnesses: usize,
+    /// So many firms include an honest one.
+    enough_firms: usize,
     known: Mutex<Known>,
 }
 
 struct Known {
     verifier: Verifier,
-    /// The last header whose seals held. The payments of one ledger share that check.
-    sealed: Option<Hash>,
+    /// The last header whose seals held, and the map under which they did. The payments of one ledger share that check.
+    sealed: Option<(Hash, Hash)>,
+}
+
+/// When a payment was signed, compared with the restarts that the wallet has been given.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Age {
+    New,
+    /// A restart may have given up a ledger that had it. The receipt from that ledger would still hold.
+    MayBeGivenUp,
 }
 
 /// What the nodes have said of one payment.
 #[derive(Default)]
 struct Tally {
     by_node: BTreeMap<String, Outcome>,
-    /// The error of one that can no longer be a witness.
-    forgotten: Option<ClientError>,
+    /// Those that have given the same answer again. In between, the other nodes have had their turns.
+    insistent: BTreeSet<String>,
+    /// Why one of them will never settle it.
+    obstacle: Option<ClientError>,
 }
 
 impl Notary {
@@ -43,7 +52,7 @@ impl Notary {
     /// a wallet can pay while its own firm is stalled.
     pub fn new(nodes: Nodes, genesis: &Genesis, verifier: Verifier) -> Notary {
         Notary {
-            witnesses: (genesis.charter.safety_margin.max(1) as usize + 1).min(nodes.count()),
+            enough_firms: more_than_may_lie(genesis),
             network: verifier.newest().network,
             known: Mutex::new(Known {
                 verifier: verifier.for_any_quorum(),
@@ -55,15 +64,11 @@ impl Notary {
 
     /// As [`Nodes::deliver`], but it goes on until a receipt or enough nodes bear the answer out.
     pub async fn deliver(&self, payment: &Payment) -> Result<Outcome, ClientError> {
-        self.settle(payment, Attempt::asking, 1).await
+        self.send(payment, self.age(&BTreeSet::new())).await
     }
 
-    /// The same, for a payment that a restart may have given up. Its old receipt would still hold, so that takes witnesses too.
-    pub(super) async fn deliver_after_restart(
-        &self,
-        payment: &Payment,
-    ) -> Result<Outcome, ClientError> {
-        self.settle(payment, Attempt::asking, self.witnesses).await
+    pub(super) async fn send(&self, payment: &Payment, age: Age) -> Result<Outcome, ClientError> {
+        self.settle(payment, Attempt::asking, age).await
     }
 
     /// The restarts that it has seen take effect, by the maps that they halted.
@@ -71,120 +76,163 @@ impl Notary {
         self.known.lock().verifier.crossed()
     }
 
-    pub(super) fn has_restarts_beyond(&self, crossed: &BTreeSet<Hash>) -> bool {
+    /// That of a payment from an earlier run, which is known to come after the restarts `crossed`.
+    pub(super) fn age(&self, crossed: &BTreeSet<Hash>) -> Age {
         let restarts = self.known.lock().verifier.newest().restarts.clone();
-        restarts.halted_maps().any(|it| !crossed.contains(&it))
+        match restarts.halted_maps().all(|it| crossed.contains(&it)) {
+            true => Age::New,
+            false => Age::MayBeGivenUp,
+        }
     }
 
-    /// The same, for a payment that no node is to get.
-    pub(super) async fn look_up(&self, payment: &Payment) -> Result<Outcome, ClientError> {
+    /// As [`Notary::send`], for a payment that no node is to get.
+    pub(super) async fn look_up(
+        &self,
+        payment: &Payment,
+        age: Age,
+    ) -> Result<Outcome, ClientError> {
         let id = payment.view().id(&self.network);
-        self.settle(payment, |_| Asking::ById(id), 1).await
+        self.settle(payment, |_| Asking::ById(id), age).await
     }
 
     pub(super) fn witnesses(&self) -> usize {
-        self.witnesses
+        self.enough_firms.min(self.nodes.count())
     }
 
     async fn settle(
         &self,
         payment: &Payment,
         asking: impl Fn(&Attempt) -> Asking,
-        witnesses_with_receipt: usize,
+        age: Age,
     ) -> Result<Outcome, ClientError> {
-        let began = Instant::now();
-        let (id, tally) = (
-            payment.view().id(&self.network),
-            &Mutex::new(Tally::default()),
-        );
+        let id = payment.view().id(&self.network);
+        let tally = &Mutex::new(Tally::default());
         let attempt = |attempt: Attempt| {
             let (node, asking) = (self.nodes.client(&attempt), asking(&attempt));
             async move {
                 let word = final_word(node, payment, asking).await;
                 let word = tally.lock().note(node, word)?;
-                let doubt = match self.prove(node, id, word).await {
-                    Ok(proved) if tally.lock().agreeing(word) >= witnesses_with_receipt => {
-                        return Ok(Ok(proved));
-                    }
-                    Ok(_) => unwitnessed(node),
-                    Err(doubt) => doubt,
-                };
-                if tally.lock().agreeing(word) >= self.witnesses_for(&doubt) {
-                    Ok(Ok(word))
-                } else if is_unknown_restart(&doubt) && began.elapsed() > PATIENCE {
-                    // The other nodes may be those that the restart left out, so this ends the race.
-                    Ok(Err(doubt))
-                } else {
-                    Err(doubt)
-                }
+                self.weigh(tally, node, id, word, age).await
             }
         };
-        let outcome = self.nodes.deliver_by(attempt).await.and_then(|it| it);
-        outcome.map_err(|error| match (&error, tally.lock().forgotten.take()) {
-            (ClientError::Unwitnessed { .. }, Some(forgotten)) => forgotten,
+        let outcome = self.nodes.deliver_by(attempt).await;
+        outcome.map_err(|error| match (&error, tally.lock().obstacle.take()) {
+            (ClientError::Unwitnessed { .. }, Some(obstacle)) => obstacle,
             _ => error,
         })
     }
 
-    async fn prove(&self, node: &Client, id: Hash, word: Outcome) -> Result<Outcome, ClientError> {
-        let Outcome::Confirmed { ledger, .. } = word else {
-            return Err(unwitnessed(node));
+    /// Fails unless a receipt or enough nodes bear the node's word out.
+    async fn weigh(
+        &self,
+        tally: &Mutex<Tally>,
+        node: &Client,
+        id: Hash,
+        word: Outcome,
+        age: Age,
+    ) -> Result<Outcome, ClientError> {
+        let agreeing = tally.lock().agreeing(word);
+        let is_witnessed = agreeing >= self.witnesses();
+        let ledger = match word {
+            // An only node is its own witness just where no honest node could give a proof.
+            Outcome::Confirmed { ledger, .. } if !is_witnessed || agreeing == 1 => ledger,
+            _ if is_witnessed => return Ok(word),
+            _ => return Err(unwitnessed(node)),
         };
-        let receipt = self.receipt(node, id, ledger).await?;
-        Ok(Outcome::Confirmed {
-            ledger: receipt.header.sequence,
-            first_output: receipt.first_output,
-        })
+        let mut receipt = self.receipt(node, id, ledger).await;
+        // The other nodes may be those that the restart left out.
+        if shows_unknown_restart(&receipt)
+            && (is_witnessed || tally.lock().is_unopposed(node, word))
+        {
+            receipt = self.survivors_receipt(node, id, ledger).await;
+            if shows_unknown_restart(&receipt) {
+                tally.lock().obstacle = receipt.err();
+                return Err(unwitnessed(node));
+            }
+        }
+        let Receipt {
+            header,
+            first_output,
+            ..
+        } = receipt?;
+        let stands = age == Age::New
+            || is_witnessed
+            || self.known.lock().verifier.outlasts_restarts(&header);
+        let proved = Outcome::Confirmed {
+            ledger: header.sequence,
+            first_output,
+        };
+        stands.then_some(proved).ok_or_else(|| unwitnessed(node))
     }
 
-    /// An only node is its own witness just where no honest node could give a proof that this wallet can check.
-    fn witnesses_for(&self, doubt: &ClientError) -> usize {
-        match matches!(doubt, ClientError::Unwitnessed { .. }) || is_unknown_restart(doubt) {
-            true => self.witnesses,
-            false => self.witnesses.max(2),
+    /// The payment `id`, if a quorum or a restart's survivors have sealed that `ledger` applied it.
+    pub(super) async fn sealed_payment(
+        &self,
+        node: &Client,
+        id: Hash,
+        ledger: u64,
+    ) -> Option<Payment> {
+        let mut receipt = self.receipt(node, id, ledger).await;
+        if shows_unknown_restart(&receipt) {
+            receipt = self.survivors_receipt(node, id, ledger).await;
         }
+        Some(receipt.ok()?.payment)
     }
 
     /// The node's proof that `ledger` has applied the payment `id`.
-    pub(super) async fn receipt(
-        &self,
-        node: &Client,
-        id: Hash,
-        ledger: u64,
-    ) -> Result<Receipt, ClientError> {
+    async fn receipt(&self, node: &Client, id: Hash, ledger: u64) -> Result<Receipt, ClientError> {
         // By default a node gives the seals of the payment's own time, and mostly the map has not changed since.
-        let unasked = self.checked_receipt(node, id, ledger, None).await;
+        let unasked = node.receipt(&id, Some(ledger), None, None).await;
         let verifier = self.known.lock().verifier.clone();
-        if (unasked.as_ref()).is_ok_and(|it| it.header.trust_map == verifier.newest().roster.hash())
+        if let Ok(reply) = unasked
+            && reply.receipt.header.trust_map == verifier.newest().roster.hash()
+            && self.holds(&reply.receipt, id, verifier.newest())
         {
-            return unasked;
+            return Ok(reply.receipt);
         }
         let verifier = updated(node, &verifier).await?;
-        let map_after = Some(verifier.newest().sequence);
         self.known.lock().update(verifier);
-        self.checked_receipt(node, id, ledger, map_after).await
+        let reader = self.known.lock().verifier.newest().clone();
+        self.receipt_for(&reader, node, id, ledger).await
     }
 
-    async fn checked_receipt(
+    /// The same, from beyond a restart that the wallet was not given. Its survivors' seals stand in for witnesses.
+    async fn survivors_receipt(
         &self,
         node: &Client,
         id: Hash,
         ledger: u64,
-        map_after: Option<u64>,
     ) -> Result<Receipt, ClientError> {
-        let reader = self.known.lock().verifier.newest().clone();
-        let reply = node.receipt(&id, Some(ledger), None, map_after);
+        let known = self.known.lock().verifier.clone();
+        let reader = on_survivors_word(node, known, self.enough_firms).await?;
+        self.receipt_for(&reader, node, id, ledger).await
+    }
+
+    async fn receipt_for(
+        &self,
+        reader: &Follower,
+        node: &Client,
+        id: Hash,
+        ledger: u64,
+    ) -> Result<Receipt, ClientError> {
+        let reply = node.receipt(&id, Some(ledger), None, Some(reader.sequence));
         let receipt = reply.await?.receipt;
-        let header = Some(receipt.header.hash());
-        let was_sealed = self.known.lock().sealed == header;
+        match self.holds(&receipt, id, reader) {
+            true => Ok(receipt),
+            false => Err(node.garbled(format!("its receipt does not prove payment {id}"))),
+        }
+    }
+
+    fn holds(&self, receipt: &Receipt, id: Hash, reader: &Follower) -> bool {
+        let sealed = Some((receipt.header.hash(), reader.roster.hash()));
+        let was_sealed = self.known.lock().sealed == sealed;
         let holds = receipt.payment.view().id(&self.network) == id
             && receipt.leads_to_header(&self.network)
             && (was_sealed || reader.is_convinced_by(&receipt.header, &receipt.seals));
-        if !holds {
-            return Err(node.garbled(format!("its receipt does not prove payment {id}")));
+        if holds {
+            self.known.lock().sealed = sealed;
         }
-        self.known.lock().sealed = header;
-        Ok(receipt)
+        holds
     }
 }
 
@@ -194,8 +242,11 @@ fn unwitnessed(node: &Client) -> ClientError {
     }
 }
 
-fn is_unknown_restart(error: &ClientError) -> bool {
-    matches!(error, ClientError::MapChange(FollowError::Restarted { .. }))
+fn shows_unknown_restart(receipt: &Result<Receipt, ClientError>) -> bool {
+    matches!(
+        receipt,
+        Err(ClientError::MapChange(FollowError::Restarted { .. }))
+    )
 }
 
 impl Known {
@@ -215,11 +266,19 @@ impl Tally {
         word: Result<Outcome, ClientError>,
     ) -> Result<Outcome, ClientError> {
         match &word {
-            Ok(outcome) => _ = self.by_node.insert(node.url().into(), *outcome),
-            Err(error @ ClientError::Forgotten { .. }) => self.forgotten = Some(error.clone()),
+            Ok(outcome) => {
+                if self.by_node.insert(node.url().into(), *outcome) == Some(*outcome) {
+                    self.insistent.insert(node.url().into());
+                }
+            }
+            Err(error @ ClientError::Forgotten { .. }) => self.obstacle = Some(error.clone()),
             Err(_) => {}
         }
         word
+    }
+
+    fn is_unopposed(&self, node: &Client, word: Outcome) -> bool {
+        self.insistent.contains(node.url()) && self.agreeing(word) == self.by_node.len()
     }
 
     /// Honest nodes can differ on why a payment has failed.

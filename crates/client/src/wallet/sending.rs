@@ -9,6 +9,7 @@ use trellis_ledger::AssetId;
 use super::account::Follower;
 use super::claims::Claim;
 use super::journal::Record;
+use super::notary::Age;
 use super::shared::{Shared, joined};
 use super::{Outcome, Paid, WalletError};
 use crate::ClientError;
@@ -27,7 +28,7 @@ impl Shared {
         self.spawn(async move {
             let recorded = shared.record_together(&claim, &record, followers).await;
             recorded.inspect_err(|_| shared.account(&record.order).abandon(&record))?;
-            shared.see_through(&claim, record).await
+            shared.see_through(&claim, record, Age::New).await
         })
     }
 
@@ -56,7 +57,7 @@ impl Shared {
                 return Ok(None);
             };
             shared
-                .see_through(&claim, Record { leader, ..record })
+                .see_through(&claim, Record { leader, ..record }, Age::New)
                 .await
                 .map(Some)
         })
@@ -66,7 +67,8 @@ impl Shared {
     pub fn resend(self: &Arc<Shared>, claim: Claim, record: Record) -> Task<Paid> {
         let shared = self.clone();
         self.account(&record.order).reserve(&record);
-        self.spawn(async move { shared.see_through(&claim, record).await })
+        let age = self.notary.age(&record.crossed);
+        self.spawn(async move { shared.see_through(&claim, record, age).await })
     }
 
     /// The answer for a key that has a record.
@@ -75,12 +77,13 @@ impl Shared {
         claim: Claim,
         record: Record,
     ) -> Result<Paid, WalletError> {
+        let age = self.notary.age(&record.crossed);
         match record.outcome {
             // Whatever was sending it held the claim, and abandoned it before letting go.
             None => joined(self.resend(claim, record)).await,
             // A restart since then may have given its ledger up.
-            Some(Outcome::Confirmed { .. }) if self.notary.has_restarts_beyond(&record.crossed) => {
-                let outcome = self.notary.deliver_after_restart(&record.payment).await;
+            Some(Outcome::Confirmed { .. }) if age == Age::MayBeGivenUp => {
+                let outcome = self.notary.send(&record.payment, age).await;
                 let outcome = outcome.map_err(|cause| self.undelivered(&record, cause))?;
                 self.conclude(&claim, &record, outcome).await
             }
@@ -160,10 +163,11 @@ impl Shared {
         self: &Arc<Shared>,
         claim: &Claim,
         record: Record,
+        age: Age,
     ) -> Result<Paid, WalletError> {
         let account = self.account(&record.order);
         let paid = async {
-            let outcome = self.deliver(&record).await?;
+            let outcome = self.deliver(&record, age).await?;
             self.guard().admit(&account, &record, outcome).await?;
             self.conclude(claim, &record, outcome).await
         };
@@ -172,12 +176,16 @@ impl Shared {
             .inspect_err(|_| account.abandon(&record))
     }
 
-    async fn deliver(self: &Arc<Shared>, record: &Record) -> Result<Outcome, WalletError> {
+    async fn deliver(
+        self: &Arc<Shared>,
+        record: &Record,
+        age: Age,
+    ) -> Result<Outcome, WalletError> {
         let outcome = match self.may_leave(record).await {
-            Ok(true) => self.notary.deliver(&record.payment).await,
+            Ok(true) => self.notary.send(&record.payment, age).await,
             // No node has seen it, and none will.
             Ok(false) => Ok(Outcome::Expired),
-            Err(WalletError::Unknown { .. }) => self.notary.look_up(&record.payment).await,
+            Err(WalletError::Unknown { .. }) => self.notary.look_up(&record.payment, age).await,
             Err(error) => return Err(error),
         };
         outcome.map_err(|cause| self.undelivered(record, cause))
