@@ -13,4 +13,7 @@ Naming the plan in the receipt would not do, since no header commits to it.
 
 **The test.** `tests/operating/a-wallet-forgets-what-a-restart-gave-up.test.js`.
 
-**What is left.** A wallet that does not update its map between the two restarts keeps the first plan. So does the SDK, whose caller gives it restarts without their occasions. Neither has a test.
+**The SDK** took any restart of a map for which it had been given one. It now follows only one that leads to the same map as its own plan does. The same file has that test, which failed before.
+
+**What has no fix.** A wallet that sees no ledger between the two restarts follows the second, if both plans lead to the same map. Take a run in which the first plan took effect. Its survivors seal a header with that
+map, just as they do for the second plan, and a receipt holds nothing else that the wallet can read. It must accept the one, so it accepts the other. For the SDK, two such plans are even the same value of `restarts`.

@@ -12,3 +12,5 @@ because an idle node used to lose its last seals ([bug 738](bug-738-an-archive-c
 **What it costs.** That also holds after a proved restart, where such a ledger would show more liars than the margin. Nodes of the other chain still stop on seals that convince them.
 
 **The test.** `tests/operating/a-node-shows-only-the-present-chain.test.js`.
+
+**Why it hides no fork that goes on.** Close times only rise along a chain, so a ledger that closed before the restart does not descend from it. A rival chain that is still alive closes later ledgers, and those stop the node as before.

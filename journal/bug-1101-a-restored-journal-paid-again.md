@@ -21,3 +21,7 @@ baton takes one more ledger, and one more payment. A crash in a rush no longer s
 
 **What is left.** A journal without a baton believes a made-up history, if no other node answers. We tried to catch an only node by the sum of its history, and it then hides the balances too. Proving the baton's origin would not
 do either: the node can offer a stranger's deposit, and everything that it shows is then true of a key that never paid. Only a reading of every ledger tells the two apart. That test is expected to fail.
+
+**Why nothing short of that will do.** A header commits to payments by their place, and to outputs by their number, but to nothing by owner. Say a wallet leaves one ledger unread. In one run that ledger has a payment which spends
+the key's first deposit. In another it has a stranger's payment instead, and that deposit went to the stranger. A lying node shows the same history in both, with a true receipt for each entry. The wallet must pay in the second run, so it pays in the first.
+A mend needs an index by owner that headers commit to, which is a new version of the protocol.

@@ -17,4 +17,7 @@
 
 **The test.** `tests/wallets/no_one_node_decides_an_answer.test.js`.
 
-**What is left.** An only node is believed when it reports a failure, and that test is expected to fail. It is also believed when it confirms a payment behind a restart that the wallet lacks, since the guide promises that such a wallet can pay.
+**What is left.** An only node is believed when it reports a failure, and that test is expected to fail. It [can no longer make up a restart](bug-1400-a-halt-used-up-a-payments-patience.md).
+
+No prompt answer can be proved. The node holds the signed payment, and can pass it on at any time until its expiry. After that, a proof is possible, by the first row of the table or by reading every ledger of the
+payment's lifetime, which at 10,000 payments a second is 750,000 payments for each rejection. Either would make every rejection take 75 s. Neither has been built.

@@ -9,11 +9,11 @@
 // before their leader and recorded with it, and nobody sees them until it is confirmed. So a copy that lacks a follower lacks
 // its leader too.
 
-import { type Outcome, isUnspentAs } from "./api.js";
+import { type Outcome, type OutputReply, isUnspentAs } from "./api.js";
 import { JournalBehind } from "./error.js";
 import type { Also, Findings, History } from "./history.js";
 import type { Network } from "./network.js";
-import { sleep } from "./nodes.js";
+import { type Node, sleep } from "./nodes.js";
 import type { Coin, Purse } from "./purse.js";
 import type { Baton, Standing } from "./standing.js";
 
@@ -90,10 +90,19 @@ export class Guard {
     if (!coin) return;
     const rejection = outcome.status === "rejected" ? outcome.rejection : undefined;
     const wasSpent = rejection?.reason === "spent_input" && rejection.input === coin.number;
-    const reply = wasSpent ? undefined : await this.network.output(coin.number);
-    const isSpent = !reply || reply.status === "spent";
+    const replies = wasSpent ? [] : await this.#askOf(coin.number);
+    const isSpent = wasSpent || replies.some(({ status }) => status === "spent");
     if (isSpent && !(await this.#check({ isThorough: true })).isUnanimous) throw new JournalBehind([]);
-    if (!reply || !isUnspentAs(reply, this.owner, this.asset, coin.amount)) await this.disown([coin]);
+    if (isSpent || !replies.some((it) => isUnspentAs(it, this.owner, this.asset, coin.amount)))
+      await this.disown([coin]);
+  }
+
+  /** What several nodes say of an output. */
+  async #askOf(number: number): Promise<OutputReply[]> {
+    const { nodes, notary } = this.network;
+    const read = (node: Node) => notary.chain.admit(node).then(() => node.get<OutputReply>(`/v1/outputs/${number}`));
+    const replies = await nodes.askAll(notary.witnesses, read);
+    return replies.length > 0 ? replies : [await nodes.ask(read)];
   }
 
   /** A node has made up one of these, or offered one that was spent already. */

@@ -28,6 +28,8 @@ export interface Also {
 
 export interface Findings {
   asOf: number;
+  /** A receipt or a second node shows that there is such a ledger, or the wallet has no second node. */
+  isBorneOut: boolean;
   /** Payments that spent the key's money and are not in the journal: the newest, and at most a page of them. */
   unrecorded: Hex[];
   oldest: OutputInfo[];
@@ -39,13 +41,13 @@ export interface Findings {
   isUnanimous: boolean;
 }
 
-/** `isProved` says that a receipt proves the first of `unrecorded`. */
-type Reading = Pick<Findings, "asOf" | "unrecorded" | "isPartial"> & { isProved?: boolean };
+/** `provedIn` is the ledger of the first of `unrecorded`, if a receipt proves it. */
+type Reading = Pick<Findings, "asOf" | "unrecorded" | "isPartial"> & { provedIn?: number | undefined };
 
 const isClean = ({ isPartial, unrecorded }: Reading) => !isPartial && unrecorded.length === 0;
 
 /** Of several nodes' readings, the highest counts. A payment that no receipt proves may be made up. */
-const rankOf = (it: Reading) => (it.isProved ? 3 : isClean(it) ? 2 : Math.min(1, it.unrecorded.length));
+const rankOf = (it: Reading) => (it.provedIn ? 3 : isClean(it) ? 2 : Math.min(1, it.unrecorded.length));
 
 interface Held {
   as_of: number;
@@ -80,8 +82,10 @@ export class History {
   /** Reads back to the ledger up to which the journal was last checked, so a stranger's dust is not read again and again. */
   async examine({ isThorough, closedAfterMs, oldestOf, batons = {} }: Also): Promise<Findings> {
     const { nodes, notary } = this.network;
+    this.standing.cross(await notary.chain.crossings());
     const [base, since] = [`/v1/addresses/${this.owner}`, isThorough ? this.standing.witnessed : this.standing.checked];
     const read = async (node: Node) => {
+      await notary.chain.admit(node);
       if (closedAfterMs) {
         check((await node.get<Tip>("/v1/network")).close_time_ms > closedAfterMs, "unavailable", "it lags");
       }
@@ -93,20 +97,27 @@ export class History {
       return { ...found, oldest, goneBatons, url: node.url };
     };
     const first = await nodes.ask(read);
-    if (first.isProved || (!isThorough && first.unrecorded.length === 0)) return { ...first, isUnanimous: false };
-    const others = await nodes.askTheOthers(first.url, notary.witnesses - 1, read);
+    const suffices = first.provedIn || (!isThorough && first.unrecorded.length === 0);
+    const others = suffices ? [] : await nodes.askAll(notary.witnesses - 1, read, first.url);
     const best = others.reduce((best, other) => (rankOf(other) > rankOf(best) ? other : best), first);
     const clean = [first, ...others].filter(isClean).length;
     // A ledger that one node makes up must not hide the history up to there.
-    const newest = others.length > 0 ? Math.max(since, ...others.map(({ asOf }) => asOf)) : Infinity;
-    return { ...best, asOf: Math.min(best.asOf, newest), isUnanimous: clean > 1 && clean === nodes.round().length };
+    const borneOut = [...others.map(({ asOf }) => Math.max(since, asOf)), ...(best.provedIn ? [best.provedIn] : [])];
+    return {
+      ...best,
+      asOf: borneOut.length > 0 ? Math.min(best.asOf, Math.max(...borneOut)) : best.asOf,
+      isBorneOut: borneOut.length > 0 || nodes.round().length === 1,
+      isUnanimous: clean > 1 && clean === nodes.round().length,
+    };
   }
 
   /** Takes the history up to those findings for known. */
-  note({ asOf, isPartial }: Findings, { isThorough }: Also): void {
+  note(found: Findings, { isThorough }: Also): void {
+    const { asOf, isPartial, isBorneOut } = found;
     // It may go down, so that a ledger which a node made up does not hide the history for ever.
     this.standing.checked = asOf;
-    if (isThorough) this.standing.witnessed = asOf;
+    // A `resume` must take effect, even if only one node answers.
+    if (isThorough && (isBorneOut || !isClean(found))) this.standing.witnessed = asOf;
     this.standing.hasGap = !isThorough && (this.standing.hasGap || isPartial);
   }
 
@@ -142,8 +153,9 @@ export class History {
       const unrecorded = await this.#lacking(spends.flatMap(({ payment }) => payment ?? []));
       const lost = spends.find(({ payment }) => payment === unrecorded[0]);
       if (lost) {
-        const sealed = await this.network.notary.sealedPayment(node, lost.payment!, lost.ledger).catch(() => undefined);
-        return { asOf, unrecorded, isPartial: false, isProved: Boolean(sealed?.signers.includes(this.owner)) };
+        const proof = await this.network.notary.anyReceipt(node, lost.payment!, lost.ledger).catch(() => undefined);
+        const provedIn = proof?.payment.signers.includes(this.owner) ? proof.receipt.header.sequence : undefined;
+        return { asOf, unrecorded, isPartial: false, provedIn };
       }
       const counted = page.entries.filter((it) => held && it.ledger <= held.as_of);
       for (const { asset, received, spent } of counted.flatMap((it) => it.movements)) {

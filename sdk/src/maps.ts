@@ -24,7 +24,11 @@ export function onSurvivorsWord(node: Node, known: Verifier, firms: number): Pro
 }
 
 /** From a restart that it `admits`, it goes on with a copy of `verifier`. */
-async function follow(node: Node, verifier: Verifier, admits?: (restart: Restart) => boolean): Promise<Verifier> {
+export async function follow(
+  node: Node,
+  verifier: Verifier,
+  admits?: (restart: Restart) => boolean,
+): Promise<Verifier> {
   for (;;) {
     const after = verifier.sequence;
     const { changes } = await node.get<{ changes: MapChange[] }>(`/v1/trust/changes?after=${after}`);

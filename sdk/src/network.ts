@@ -124,7 +124,7 @@ export class Network {
 
   /** Sends a payment that has all its signatures, until it has a final answer. Sending it again is always safe. */
   send(payment: Payment): Promise<Outcome> {
-    return this.courier.deliver(encodePayment(payment));
+    return this.courier.deliver(encodePayment(payment), this.notary.hasRestartsBeyond([]));
   }
 
   /** From a node that is not stalled, if there is one. Later requests go to that node first. */
@@ -203,6 +203,7 @@ export class Network {
 
   /** Given the payment's `ledger`, the node needs no index. */
   async #receiptAt(node: Node, id: Hex, ledger?: number): Promise<Proved & { receipt: Receipt }> {
+    await this.notary.chain.admit(node);
     await updateMap(node, this.verifier);
     const query = `firm=${this.firm}&map_after=${this.verifier.sequence}${ledger ? `&ledger=${ledger}` : ""}`;
     const { receipt } = await node.get<{ receipt: Receipt }>(`/v1/payments/${id}/receipt?${query}`);

@@ -150,10 +150,10 @@ export class Nodes {
   }
 
   /**
-   * The replies of the nodes other than the one at `url`. It waits some seconds until `enough` have come, and then a moment
+   * The replies of all the nodes, but for the one at `except`. It waits some seconds until `enough` have come, and then a moment
    * for the rest.
    */
-  async askTheOthers<T>(url: string, enough: number, request: (node: Node) => Promise<T>): Promise<T[]> {
+  async askAll<T>(enough: number, request: (node: Node) => Promise<T>, except?: string): Promise<T[]> {
     const [replies, over]: [T[], AbortController] = [[], new AbortController()];
     const timers = [setTimeout(() => over.abort(), PATIENCE_MS / 2)];
     const consult = async (node: Node) => {
@@ -162,7 +162,7 @@ export class Nodes {
     };
     await Promise.allSettled(
       this.round()
-        .filter((node) => node.url !== url)
+        .filter((node) => node.url !== except)
         .map(consult),
     );
     timers.forEach((timer) => clearTimeout(timer));

@@ -11,6 +11,7 @@ import { type Genesis, networkOf } from "./genesis.js";
 import { onSurvivorsWord, updateMap } from "./maps.js";
 import { type Node, type Nodes, Refusal } from "./nodes.js";
 import type { Payment } from "./payment.js";
+import { PresentChain } from "./present-chain.js";
 import { type Header, type Receipt, type Verifier, headerHash, paymentIn } from "./receipt.js";
 
 /** What the nodes have said of one payment. */
@@ -43,6 +44,7 @@ interface Shown {
 export class Notary {
   readonly witnesses: number;
   readonly network: Hex;
+  readonly chain: PresentChain;
   /** So many firms include an honest one. */
   readonly #enoughFirms: number;
   /** Whether a node has been asked for changes of the trust map, since anything last hinted at one. */
@@ -57,6 +59,7 @@ export class Notary {
     private readonly verifier: Verifier,
   ) {
     this.network = networkOf(genesis);
+    this.chain = new PresentChain(nodes, verifier);
     this.#enoughFirms = Math.max(1, genesis.charter.safety_margin) + 1;
     this.witnesses = Math.min(this.#enoughFirms, nodes.round().length);
   }
@@ -72,6 +75,7 @@ export class Notary {
 
   /** Takes a node's word for the fate of payment `id`. Throws unless a receipt or enough nodes bear it out. */
   async weigh({ words, mayBeGivenUp }: Tally, node: Node, id: Hex, word: Outcome): Promise<Outcome> {
+    await this.chain.admit(node);
     // If it has said so before, the other nodes have had their turns in between.
     const insists = words.has(node.url) && areAlike(word, words.get(node.url)!);
     words.set(node.url, word);
@@ -90,12 +94,11 @@ export class Notary {
     return { status: "confirmed", ledger: header.sequence, first_output };
   }
 
-  /** The payment `id`. Throws unless a quorum or a restart's survivors have sealed that `ledger` applied it. */
-  async sealedPayment(node: Node, id: Hex, ledger: number): Promise<Payment> {
-    const { payment } = await this.#receipt(node, id, ledger).catch((doubt) =>
+  /** One for the payment `id` that a quorum has sealed, or else a restart's survivors. */
+  anyReceipt(node: Node, id: Hex, ledger: number): Promise<Shown> {
+    return this.#receipt(node, id, ledger).catch((doubt) =>
       doubt instanceof UnknownRestart ? this.#survivorsReceipt(node, id, ledger) : Promise.reject(doubt),
     );
-    return payment;
   }
 
   async #prove(node: Node, id: Hex, ledger: number): Promise<Pick<Receipt, "header" | "first_output">> {

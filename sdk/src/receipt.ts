@@ -156,7 +156,11 @@ export class Verifier {
    */
   anewForARestart(): Verifier | undefined {
     const crossed = this.crossed();
-    if (this.restarts.every(({ map }) => crossed.has(map))) return undefined;
+    return this.restarts.every(({ map }) => crossed.has(map)) ? undefined : this.anew();
+  }
+
+  /** The same reader at the genesis. */
+  anew(): Verifier {
     return new Verifier(this.genesis, this.firm, [], this.restarts);
   }
 
@@ -170,9 +174,16 @@ export class Verifier {
 
   /** The hashes of those maps of the chain that a restart led on from. */
   crossed(): Set<Hex> {
-    const isCrossed = (restart: Restart) =>
-      this.#maps.some(({ header }, count) => leadsTo(restart, this.#mapAfter(count), header.trust_map));
-    return new Set(this.restarts.filter(isCrossed).map(({ map }) => map));
+    return new Set(this.crossings().keys());
+  }
+
+  /** The same, each with the ledger that enacted its restart. */
+  crossings(): Map<Hex, number> {
+    const crossingsOf = (restart: Restart) =>
+      this.#maps
+        .filter(({ header }, count) => leadsTo(restart, this.#mapAfter(count), header.trust_map))
+        .map(({ header }): [Hex, number] => [restart.map, header.sequence]);
+    return new Map(this.restarts.flatMap(crossingsOf));
   }
 
   /** Whether the seals prove their header under the newest map. */

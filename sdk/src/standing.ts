@@ -1,9 +1,12 @@
 // What a journal keeps besides its payments: how far it is known to agree with the ledger.
 
+import type { Hex } from "./codec.js";
 import type { Journal } from "./journal.js";
 
 /** No record of a payment has a name without a slash. */
 const NAME = "standing";
+/** Survivors close a window or two of ledgers before one enacts their restart. This is four of the widest windows. */
+const RESTART_LEDGERS = 64;
 
 export interface Baton {
   coin?: { number: number; amount: string } | undefined;
@@ -24,6 +27,8 @@ export class Standing {
     public hasGap: boolean,
     /** By asset. */
     readonly batons: Record<number, Baton>,
+    /** The restarts after which these ledgers are counted, by the maps that they halted. */
+    private readonly crossed: Hex[],
   ) {}
 
   static async load(journal: Journal): Promise<Standing> {
@@ -32,15 +37,27 @@ export class Standing {
       witnessed = checked,
       hasGap = false,
       batons = {},
+      crossed = [],
     } = JSON.parse((await journal.get(NAME))?.payment ?? "{}");
-    return new Standing(journal, checked, witnessed, hasGap, batons);
+    return new Standing(journal, checked, witnessed, hasGap, batons, crossed);
+  }
+
+  /** A restart can give ledgers up, and use their numbers again. So all from each new one on must be read anew. */
+  cross(crossings: Map<Hex, number>): void {
+    for (const [halted, enacted] of crossings) {
+      if (this.crossed.includes(halted)) continue;
+      this.crossed.push(halted);
+      const shared = Math.max(1, enacted - RESTART_LEDGERS);
+      this.checked = Math.min(this.checked, shared);
+      this.witnessed = Math.min(this.witnessed, shared);
+    }
   }
 
   /** It is written in the form of an answered payment's record, which any `Journal` can hold. Saves keep their order. */
   save(): Promise<void> {
     const put = () => {
-      const { checked, witnessed, hasGap, batons } = this;
-      const payment = JSON.stringify({ checked, witnessed, hasGap, batons });
+      const { checked, witnessed, hasGap, batons, crossed } = this;
+      const payment = JSON.stringify({ checked, witnessed, hasGap, batons, crossed });
       const blank = { request: NAME, asset: 0, coins: [], isHalfSigned: false };
       return this.journal.put(NAME, { ...blank, payment, outcome: { status: "expired" } });
     };

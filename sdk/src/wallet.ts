@@ -221,7 +221,7 @@ export class Wallet {
 
   #resume(name: string, record: FullRecord): Sending {
     this.#abandoned.delete(name);
-    return this.#start(name, record.request, async () => this.#reserveAgain(record));
+    return this.#start(name, record.request, async () => ({ ...this.#reserveAgain(record), isOld: true }));
   }
 
   /** Sees the abandoned payments in `asset` through, since they tie up outputs. Says whether there were any. */
@@ -259,7 +259,7 @@ export class Wallet {
       this.#start(name, request, async () => {
         const record = await this.journal.get(name);
         if (record) checkSame(record.request);
-        return record ? { record } : sign({ name, request });
+        return record ? { record, isOld: true } : sign({ name, request });
       })
     );
   }
@@ -268,19 +268,19 @@ export class Wallet {
   #start(
     name: string,
     request: Hex,
-    prepare: () => Promise<{ record: FullRecord; reservation?: Reservation }>,
+    prepare: () => Promise<{ record: FullRecord; reservation?: Reservation; isOld?: boolean }>,
   ): Sending {
     const prepared = prepare();
     const released = prepared.then(({ record }) => (record.outcome ? record : this.#release(name, record)));
     const finish = async (): Promise<Paid> => {
-      const { record, reservation } = await prepared;
+      const { record, reservation, isOld = false } = await prepared;
       const [bytes, account] = [base64.decode(record.payment), this.#account(record.asset)];
       const payment = decodePayment(bytes);
       const id = paymentId(this.network.id, payment);
       const { notary, courier } = this.network;
-      // A restart since its confirmation may have given that ledger up.
-      const isInDoubt = record.outcome?.status === "confirmed" && notary.hasRestartsBeyond(record.crossed ?? []);
-      if (record.outcome && !isInDoubt) return { id, ...record.outcome };
+      // A restart since then may have given up a ledger that had it.
+      const isInDoubt = isOld && notary.hasRestartsBeyond(record.crossed ?? []);
+      if (record.outcome && !(isInDoubt && record.outcome.status === "confirmed")) return { id, ...record.outcome };
       try {
         const deliver = async (it?: FullRecord): Promise<Outcome> => {
           if (!it) return { status: "expired" };
@@ -288,7 +288,7 @@ export class Wallet {
         };
         // If nodes have forgotten its leader, it must not be sent, but it may have been.
         const outcome = await released.then(deliver, (error) =>
-          error?.kind === "forgotten" ? this.network.watch(id, payment) : Promise.reject(error),
+          error?.kind === "forgotten" ? this.network.watch(id, payment, isInDoubt) : Promise.reject(error),
         );
         const { followers: _, leader: __, ...answered } = { ...record, outcome, crossed: notary.crossed };
         await Promise.all([

@@ -4,44 +4,26 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Key, Network, Wallet } from "../../sdk/dist/src/index.js";
-import { memoryJournal, order, program, slowClock } from "../wallets/users.js";
+import { slowClock } from "../slow_clock.js";
+import { program } from "../wallets/users.js";
 import { Firms, allNeed, eventually } from "./firms.js";
+import { KINDS, shop } from "./wallets.js";
 
 /** Longer than a wallet tries any read. */
 const LEAST_HALT_MS = 11_000;
 
 test("a wallet that was not given a restart", { timeout: 600_000 }, async (t) => {
   const it = await Firms.found(t, 42, allNeed(3, ["a", "b", "c", "d"]), { moreCharter: "max_lifetime_ms = 600000" });
-  const shop = Key.generate().address;
-  async function sdk(nodes) {
-    const [key, network] = [Key.generate(), await Network.connect({ network: it.network, nodes: nodes.map(it.url), firm: "a" })];
-    t.after(() => network.close());
-    const wallet = await Wallet.open(network, key, memoryJournal());
-    return { address: key.address, pay: (invoice) => wallet.pay(invoice, order(shop, 100n)).then(({ status }) => status, String) };
-  }
-  async function commandLine(nodes) {
-    const own = (words) => `wallet --home ${nodes.join("+")} ${words}`;
-    await it.ok(own(`connect ${nodes.map(it.url).join(" ")} --network ${it.network} --firm a`));
-    const pay = async (invoice) => {
-      const { code, all } = await it.run(own(`pay ann ${shop} 1 USD --idempotency-key ${invoice} --timeout 300`), 300_000);
-      return code === 0 ? "confirmed" : all;
-    };
-    return { address: (await it.ok(own("new ann"))).trim(), pay };
-  }
   const wallets = [];
   for (const nodes of [["a-1", "b-1"], ["a-1", "c-1"], ["a-1"]]) {
-    for (const [kind, open] of Object.entries({ "the SDK": sdk, "`trellis wallet`": commandLine })) {
-      const wallet = await open(nodes);
-      await it.ok(`wallet issue mint ${wallet.address} 10 USD`);
-      wallets.push({ ...wallet, name: `in ${kind}, with the nodes ${nodes.join(" and ")}` });
-    }
+    for (const [kind, make] of KINDS) wallets.push({ ...(await make(t, it, nodes)), name: `in ${kind}, with the nodes ${nodes.join(" and ")}` });
   }
   for (const { pay } of wallets) assert.equal(await pay("before"), "confirmed");
 
   await it.kill("c-1", "d-1");
   const waiting = wallets.map(({ pay }) => pay("during"));
-  await eventually("all have sent their payments", async () => (await it.info("a-1")).pending_payments >= wallets.length);
+  const pendingAt = async (name) => (await it.info(name)).pending_payments;
+  await eventually("the payments have been sent", async () => (await pendingAt("a-1")) >= wallets.length);
   await sleep(LEAST_HALT_MS);
   await it.restart("restart.json", ["a", "b"], ["c", "d"]);
 
@@ -53,7 +35,7 @@ test("a wallet that was not given a restart", { timeout: 600_000 }, async (t) =>
 
   await t.test("`trellis wallet` pays with a slow clock, whether or not it has the restart", async () => {
     const env = await slowClock(it, 86_400);
-    for (const [home, payer] of Object.entries({ wallet: "treasury", "a-1": "ann" })) {
+    for (const [home, payer] of Object.entries({ wallet: "treasury", [wallets.at(-1).home]: "ann" })) {
       const { code, all } = await program(["wallet", "--home", it.path(home), "pay", payer, shop, "1", "USD"], { env });
       assert.equal(code, 0, all);
     }

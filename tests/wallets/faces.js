@@ -29,7 +29,7 @@ export function kindsOfWallet(site, network) {
     const face = (journal) => ({
       copy: async () => face(journal.copy()),
       cleared: async () => face(memoryJournal()),
-      resume: async () => (await openWallet(site, network, key, journal, [node.api])).resume(),
+      resume: async (...how) => (await openWallet(site, network, key, journal, await urlsFor(true, ...how))).resume(),
       async pay(invoice, ...how) {
         const wallet = await openWallet(site, network, key, journal, await urlsFor(true, ...how));
         return wallet.pay(invoice, order(payee, 100n)).then(({ status }) => status, behind);
@@ -54,7 +54,7 @@ export function kindsOfWallet(site, network) {
       return {
         copy: () => copy(["keys", "payments"]),
         cleared: () => copy(["keys"]),
-        resume: async () => (await wallet.connect([node.api]), JSON.parse((await wallet("resume", "payer", "--json")).out).unrecorded),
+        resume: async (...how) => (await wallet.connect(await urlsFor(false, ...how)), JSON.parse((await wallet("resume", "payer", "--json")).out).unrecorded),
         async pay(invoice, ...how) {
           await wallet.connect(await urlsFor(false, ...how));
           const { out, all } = await wallet("pay", "payer", payee, "1", "USD", "--idempotency-key", invoice, "--json");

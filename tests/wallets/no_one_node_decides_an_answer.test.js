@@ -44,6 +44,27 @@ describe("a wallet whose first node lies", { concurrency: 4, timeout: 300_000 },
       assert.match(await (await start()).wallet.pay("rent", lie, { answer }).catch(String), /was restarted/);
     });
 
+    test(`lets no ledger that the node makes up at a resume hide later payments, in ${kind}`, async () => {
+      const { wallet, payee } = await start();
+      await wallet.pay("january");
+      const cleared = await wallet.cleared();
+      await eventually("the history has it", async () => (await cleared.resume((path, reply) => void (path.endsWith("/history") && reply.entries.length > 1 && (reply.as_of += 1e9)))).length);
+      const backup = await cleared.copy();
+      assert.deepEqual([await cleared.pay("february"), await backup.pay("february"), await holdings(network, payee)], ["confirmed", "behind", "2.00 USD"]);
+    });
+
+    test(`reports no failure of a key that a restored journal has paid, in ${kind}`, async () => {
+      const { wallet } = await start();
+      await wallet.pay("january");
+      const [backup, earlier] = [await wallet.copy(), new Map()];
+      await wallet.pay("february", (path, reply) => void (path.startsWith("/v1/addresses/") && earlier.set(path, reply)));
+      const lie = (path, reply) => void Object.assign(reply, earlier.get(path), { as_of: reply.as_of }, path.startsWith("/v1/outputs/") && { status: "not_yet" });
+      // It speaks after the honest node, so that its reason is the one that counts.
+      let tries = 0;
+      const answer = () => ({ status: ++tries > 1 ? "expired" : "pending" });
+      assert.equal(await backup.pay("february", lie, { answer, honest: 1 }), "behind");
+    });
+
     test(`is not stopped by a payment that the node makes up, in ${kind}`, async () => {
       const { wallet } = await start();
       const madeUp = { ledger: 2 ** 40, payment: "ab".repeat(32), movements: [{ asset: 0, spent: "5", received: "0" }] };

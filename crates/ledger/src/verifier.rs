@@ -4,7 +4,7 @@
 //! what makes rotating a key revoke it: a thief of retired keys can put any sequence number in a header. An honest old
 //! receipt whose keys have been retired can be fetched again, since validators seal any past ledger on request.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -102,11 +102,16 @@ impl Verifier {
     /// this reader has followed, so it must look for the way from the start.
     pub fn anew_for_a_restart(&self) -> Option<Verifier> {
         let (crossed, mut halted) = (self.crossed(), self.newest.restarts.halted_maps());
-        halted.any(|it| !crossed.contains(&it)).then(|| Verifier {
+        halted.any(|it| !crossed.contains(&it)).then(|| self.anew())
+    }
+
+    /// The same reader at the genesis.
+    pub fn anew(&self) -> Verifier {
+        Verifier {
             at_genesis: self.at_genesis.clone(),
             newest: self.at_genesis.clone(),
             maps: Vec::new(),
-        })
+        }
     }
 
     /// Whether it is no older than `other`, and has crossed all the restarts that `other` has, and another.
@@ -118,11 +123,19 @@ impl Verifier {
 
     /// The hashes of those maps of the chain that a restart led on from.
     pub fn crossed(&self) -> BTreeSet<Hash> {
+        self.crossings().into_keys().collect()
+    }
+
+    /// The same, each with the ledger that enacted its restart.
+    pub fn crossings(&self) -> BTreeMap<Hash, u64> {
+        if self.newest.restarts.is_empty() {
+            return BTreeMap::new();
+        }
         let halted = self.maps.iter().enumerate().filter_map(|(count, next)| {
             let before = self.after(count).roster;
             let mut restarts = self.newest.restarts.of_map(before.hash());
             (restarts.any(|(it, _)| it.edit.leading_to(before.map(), &next.header).is_some()))
-                .then(|| before.hash())
+                .then(|| (before.hash(), next.header.sequence))
         });
         halted.collect()
     }

@@ -13,7 +13,7 @@
 //! drafts/ID.ADDRESS            an empty file for each draft that was made here to spend that key's own money
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -65,6 +65,15 @@ pub struct Connection {
     proved_assets: usize,
     maps: MapFile,
     _last_ledgers: LastLedgers,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SavedRulebook {
+    #[serde(flatten)]
+    rulebook: Rulebook,
+    /// The restarts that came before it, by the maps that they halted. Any other may have given its assets' numbers to others.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    crossed: BTreeSet<Hash>,
 }
 
 /// Carries the last ledger that each node has shown from one command to the next, so that a restored node cannot go back on it.
@@ -184,16 +193,17 @@ impl Home {
         let rulebook_file = self
             .path
             .join(format!("{}.rulebook.json", settings.network));
-        let nodes = self.nodes(&settings)?;
+        let (nodes, restarts) = (self.nodes(&settings)?, self.restarts(&settings.network)?);
+        // The file only names assets while offline, so one that is missing or damaged is no error.
+        let saved = files::read_json::<SavedRulebook>(&rulebook_file, "a rulebook").ok();
+        let saved = saved.filter(|it| restarts.halted_maps().all(|map| it.crossed.contains(&map)));
         Ok(Connection {
             _last_ledgers: LastLedgers::recall(nodes.clone(), self.last_ledgers_file(&settings)),
-            // The file only names assets while offline, so one that is missing or damaged is no error.
-            rulebook: files::read_json(&rulebook_file, "a rulebook")
-                .unwrap_or_else(|_| genesis.rulebook()),
+            rulebook: saved.map_or_else(|| genesis.rulebook(), |it| it.rulebook),
             home: self.path.clone(),
             rulebook_file,
             proved_assets: genesis.assets.len(),
-            restarts: self.restarts(&settings.network)?,
+            restarts,
             nodes,
             maps: MapFile(self.path.join(format!("{}.maps.json", settings.network))),
             firm: settings.firm,
@@ -332,9 +342,13 @@ impl Connection {
         let mut verifier = self.verifier(&self.firm)?;
         let rulebook = self.nodes.rulebook(&mut verifier).await?.rulebook;
         self.take_update(&verifier).await?;
-        files::write_json(&self.rulebook_file, &rulebook)?;
-        self.proved_assets = rulebook.assets.len();
-        self.rulebook = rulebook;
+        let saved = SavedRulebook {
+            rulebook,
+            crossed: verifier.crossed(),
+        };
+        files::write_json(&self.rulebook_file, &saved)?;
+        self.rulebook = saved.rulebook;
+        self.proved_assets = self.rulebook.assets.len();
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use trellis_ledger::{Genesis, Hash, JunkRules, Verifier};
 
-use super::proof::{more_than_may_lie, on_survivors_word};
+use super::following::{more_than_may_lie, on_survivors_word};
 use super::staleness::{now_ms, stalled_since};
 use super::{Nodes, WalletError};
 use crate::api::Network;

@@ -147,8 +147,7 @@ impl Guard<'_> {
         let status = if outcome == (Outcome::Rejected { rejection }) {
             OutputStatus::Spent
         } else {
-            let read = |node: Client| async move { node.output(input).await };
-            self.history.nodes.ask(read).await?.status
+            self.status_of(baton, account.asset).await?
         };
         let everywhere = Also {
             asks_all: true,
@@ -168,6 +167,30 @@ impl Guard<'_> {
         }
     }
 
+    /// Of what several nodes say, that which least lets the wallet go on.
+    async fn status_of(&self, baton: Coin, asset: AssetId) -> Result<OutputStatus, WalletError> {
+        let History {
+            nodes,
+            notary,
+            owner,
+            ..
+        } = self.history;
+        let read = |node: Client| async move {
+            notary.admit(&node).await?;
+            Ok(node.output(baton.number).await?.status)
+        };
+        let all = nodes.ask_all(read, |all| all.len() >= notary.witnesses());
+        let weight = |status: &OutputStatus| match status {
+            OutputStatus::Spent => 2,
+            OutputStatus::Unspent { output } if baton.is(output, owner, asset) => 1,
+            _ => 0,
+        };
+        match all.await.into_iter().max_by_key(weight) {
+            Some(status) => Ok(status),
+            None => Ok(nodes.ask(read).await?),
+        }
+    }
+
     /// Takes the history as it stands for known, and gives the newest payments in it that the journal lacks.
     pub async fn accept_history(&self) -> Result<Vec<Hash>, WalletError> {
         self.history.nodes.leave_a_stalled_node().await?;
@@ -184,11 +207,9 @@ impl Guard<'_> {
     fn note(&self, found: &Findings, also: Also) -> Result<(), WalletError> {
         self.history.journal.change_standing(|standing| {
             let witnessed = standing.witnessed.unwrap_or(standing.checked);
-            standing.witnessed = Some(if also.is_thorough {
-                found.as_of
-            } else {
-                witnessed
-            });
+            // A `resume` must take effect, even if only one node answers.
+            let is_witnessed = also.is_thorough && (found.is_borne_out || !found.is_clean());
+            standing.witnessed = Some(if is_witnessed { found.as_of } else { witnessed });
             standing.has_gap = !also.is_thorough && (standing.has_gap || found.is_partial);
             // It may go down, so that a ledger which a node made up does not hide the history for ever.
             standing.checked = found.as_of;

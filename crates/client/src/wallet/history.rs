@@ -41,6 +41,8 @@ pub(super) struct Also {
 #[derive(Default)]
 pub(super) struct Findings {
     pub as_of: u64,
+    /// A receipt or a second node shows that there is such a ledger, or the wallet has no second node.
+    pub is_borne_out: bool,
     /// Payments that spent the key's money and are not in the journal: the newest, and at most a page of them.
     pub unrecorded: Vec<Hash>,
     /// Whether there was one that the wallet [expects](super::Wallet::expect), which may have spent a baton.
@@ -52,8 +54,8 @@ pub(super) struct Findings {
     pub is_partial: bool,
     /// The wallet has several nodes, and each has shown a whole history with nothing unrecorded.
     pub is_unanimous: bool,
-    /// A receipt proves the first of `unrecorded`.
-    is_proved: bool,
+    /// The ledger of the first of `unrecorded`, if a receipt proves it.
+    proved_in: Option<u64>,
     is_stalled: bool,
     url: String,
 }
@@ -65,13 +67,17 @@ impl Findings {
 
     /// Of several nodes' findings, the highest counts. A payment that no receipt proves may be made up.
     fn rank(&self) -> (bool, bool, bool) {
-        (self.is_proved, self.is_clean(), !self.unrecorded.is_empty())
+        (
+            self.proved_in.is_some(),
+            self.is_clean(),
+            !self.unrecorded.is_empty(),
+        )
     }
 }
 
 /// How many more nodes must be read.
 fn lacking<'a>(all: impl IntoIterator<Item = &'a Findings>, enough: usize) -> usize {
-    let weight = |it: &Findings| match it.is_proved {
+    let weight = |it: &Findings| match it.proved_in.is_some() {
         true => enough,
         false => usize::from(it.is_clean() && !it.is_stalled),
     };
@@ -93,6 +99,8 @@ pub(super) struct History<'a> {
 impl History<'_> {
     /// Reads back to the ledger up to which the journal was last checked, so a stranger's dust is not read again and again.
     pub async fn examine(&self, also: Also) -> Result<Findings, WalletError> {
+        let crossings = self.notary.crossings().await;
+        self.journal.change_standing(|it| it.cross(crossings))?;
         let standing = self.journal.standing();
         let since = (standing.witnessed.filter(|_| also.is_thorough)).unwrap_or(standing.checked);
         let (mut all, enough) = (Vec::new(), self.notary.witnesses());
@@ -106,7 +114,7 @@ impl History<'_> {
             };
             let read = |node: Client| async move { self.examine_at(&node, since, also).await };
             let one = self.nodes.ask(read).await??;
-            if !also.is_thorough && !one.is_proved && !one.unrecorded.is_empty() {
+            if !also.is_thorough && one.proved_in.is_none() && !one.unrecorded.is_empty() {
                 all = self.witnesses(since, also).await?;
             }
             all.retain(|it| it.url != one.url);
@@ -121,9 +129,12 @@ impl History<'_> {
         let borne_out = all
             .iter()
             .filter(|it| it.rank() == best.rank() && !it.is_stalled)
-            .map(|it| it.as_of.max(since));
+            .map(|it| it.as_of.max(since))
+            .chain(best.proved_in)
+            .max();
         Ok(Findings {
-            as_of: best.as_of.min(borne_out.max().unwrap_or(u64::MAX)),
+            as_of: best.as_of.min(borne_out.unwrap_or(u64::MAX)),
+            is_borne_out: borne_out.is_some() || self.nodes.count() == 1,
             is_unanimous,
             ..best
         })
@@ -158,6 +169,7 @@ impl History<'_> {
     }
 
     async fn examine_at(&self, node: &Client, since: u64, also: Also) -> Reading {
+        self.notary.admit(node).await?;
         if let Some(ms) = also.closed_after_ms
             && node.network().await?.close_time_ms <= ms
         {
@@ -183,7 +195,7 @@ impl History<'_> {
         let gone_batons = gone_batons(node, self.journal, self.owner).await?;
         Ok(self.read(node, since, also).await?.map(|later| Findings {
             unrecorded: later.unrecorded,
-            is_proved: later.is_proved,
+            proved_in: later.proved_in,
             gone_batons,
             ..first
         }))
@@ -229,7 +241,7 @@ impl History<'_> {
                 Err(error) => return Ok(Err(error)),
             }
             if let Some(&id) = found.unrecorded.first() {
-                found.is_proved = self.is_signed_by_the_key(node, id, &page.entries).await;
+                found.proved_in = self.proved_ledger(node, id, &page.entries).await;
                 return Ok(Ok(found));
             }
             unexplained
@@ -255,18 +267,19 @@ impl History<'_> {
             .partition(|id| self.journal.expected.lock().contains(id))
     }
 
-    async fn is_signed_by_the_key(
+    /// That of the payment `id`, if the key has signed it.
+    async fn proved_ledger(
         &self,
         node: &Client,
         id: Hash,
         entries: &[HistoryEntry],
-    ) -> bool {
+    ) -> Option<u64> {
         let ledger = entries
             .iter()
             .find(|it| it.payment == Some(id))
             .map_or(0, |it| it.ledger);
-        let payment = self.notary.sealed_payment(node, id, ledger).await;
-        payment.is_some_and(|it| it.view().lists_signer(self.owner))
+        let receipt = self.notary.any_receipt(node, id, ledger).await?;
+        (receipt.payment.view().lists_signer(self.owner)).then_some(receipt.header.sequence)
     }
 
     /// Whether a node that has forgotten old ledgers has all those in which a lost payment could be. `has_paid` says that it

@@ -28,6 +28,8 @@ const OPEN: &str = "open";
 const STANDING: &str = "standing";
 /// Begins the key under which a confirmation is kept by its payment's id. No caller's key, being UTF-8, does.
 const BY_ID: u8 = 0xfe;
+/// Survivors close a window or two of ledgers before one enacts their restart. This is four of the widest windows.
+const RESTART_LEDGERS: u64 = 64;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Record {
@@ -55,6 +57,22 @@ pub(super) struct Standing {
     #[serde(default)]
     pub has_gap: bool,
     pub batons: BTreeMap<AssetId, Baton>,
+    /// The restarts after which these ledgers are counted, by the maps that they halted.
+    #[serde(default)]
+    crossed: BTreeSet<Hash>,
+}
+
+impl Standing {
+    /// A restart can give ledgers up, and use their numbers again. So all from each new one on must be read anew.
+    pub fn cross(&mut self, crossings: BTreeMap<Hash, u64>) {
+        for (halted, enacted) in crossings {
+            if self.crossed.insert(halted) {
+                let shared = enacted.saturating_sub(RESTART_LEDGERS).max(1);
+                self.checked = self.checked.min(shared);
+                self.witnessed = self.witnessed.map(|it| it.min(shared));
+            }
+        }
+    }
 }
 
 pub(super) struct Journal {

@@ -136,6 +136,19 @@ impl Nodes {
         Ok(newest)
     }
 
+    /// As [`Nodes::ask_several`], but it asks all at once, until the replies `are_enough`.
+    pub(super) async fn ask_all<T, F>(
+        &self,
+        request: impl Fn(Client) -> F,
+        are_enough: impl Fn(&[T]) -> bool,
+    ) -> Vec<T>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let lacking = |all: &[T]| if are_enough(all) { 0 } else { usize::MAX };
+        self.ask_several(request, lacking).await
+    }
+
     /// Asks as many nodes at once as replies are `lacking`, given those so far, and each node once. After the first reply it
     /// waits only some seconds for more.
     pub(super) async fn ask_several<T, F>(

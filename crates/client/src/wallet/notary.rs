@@ -6,10 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use trellis_ledger::trust::{FollowError, Follower};
 use trellis_ledger::{Genesis, Hash, Payment, Receipt, Verifier};
 
-use super::proof::{more_than_may_lie, on_survivors_word, updated};
+use super::following::{more_than_may_lie, on_survivors_word, updated};
+use super::present_chain::check_chain;
 use super::word::{Asking, final_word};
 use super::{Attempt, Nodes, Outcome};
 use crate::{Client, ClientError};
@@ -21,12 +23,15 @@ pub struct Notary {
     /// So many firms include an honest one.
     enough_firms: usize,
     known: Mutex<Known>,
+    has_sought_restarts: OnceCell<()>,
 }
 
 struct Known {
     verifier: Verifier,
     /// The last header whose seals held, and the map under which they did. The payments of one ledger share that check.
     sealed: Option<(Hash, Hash)>,
+    /// By URL, how many of the restarts each node is known to have gone through.
+    restarts_passed: BTreeMap<String, usize>,
 }
 
 /// When a payment was signed, compared with the restarts that the wallet has been given.
@@ -57,7 +62,9 @@ impl Notary {
             known: Mutex::new(Known {
                 verifier: verifier.for_any_quorum(),
                 sealed: None,
+                restarts_passed: BTreeMap::new(),
             }),
+            has_sought_restarts: OnceCell::new(),
             nodes,
         }
     }
@@ -74,6 +81,29 @@ impl Notary {
     /// The restarts that it has seen take effect, by the maps that they halted.
     pub(super) fn crossed(&self) -> BTreeSet<Hash> {
         self.known.lock().verifier.crossed()
+    }
+
+    /// The same, each with its ledger. The first call looks for them at all the nodes.
+    pub(super) async fn crossings(&self) -> BTreeMap<Hash, u64> {
+        let seek = || async {
+            let known = self.known.lock().verifier.clone();
+            let further = self.nodes.across_restarts(known).await;
+            self.known.lock().update(further);
+        };
+        self.has_sought_restarts.get_or_init(seek).await;
+        self.known.lock().verifier.crossings()
+    }
+
+    /// A node that a restart has left out is no witness of anything.
+    pub(super) async fn admit(&self, node: &Client) -> Result<(), ClientError> {
+        let crossed = self.crossings().await.len();
+        let passed = self.known.lock().restarts_passed.get(node.url()).copied();
+        if passed.unwrap_or(0) < crossed {
+            let known = self.known.lock().verifier.clone();
+            check_chain(node, &known).await?;
+            (self.known.lock().restarts_passed).insert(node.url().into(), crossed);
+        }
+        Ok(())
     }
 
     /// That of a payment from an earlier run, which is known to come after the restarts `crossed`.
@@ -111,6 +141,9 @@ impl Notary {
             let (node, asking) = (self.nodes.client(&attempt), asking(&attempt));
             async move {
                 let word = final_word(node, payment, asking).await;
+                if word.is_ok() {
+                    self.admit(node).await?;
+                }
                 let word = tally.lock().note(node, word)?;
                 self.weigh(tally, node, id, word, age).await
             }
@@ -165,18 +198,18 @@ impl Notary {
         stands.then_some(proved).ok_or_else(|| unwitnessed(node))
     }
 
-    /// The payment `id`, if a quorum or a restart's survivors have sealed that `ledger` applied it.
-    pub(super) async fn sealed_payment(
+    /// One for the payment `id` that a quorum has sealed, or else a restart's survivors.
+    pub(super) async fn any_receipt(
         &self,
         node: &Client,
         id: Hash,
         ledger: u64,
-    ) -> Option<Payment> {
+    ) -> Option<Receipt> {
         let mut receipt = self.receipt(node, id, ledger).await;
         if shows_unknown_restart(&receipt) {
             receipt = self.survivors_receipt(node, id, ledger).await;
         }
-        Some(receipt.ok()?.payment)
+        receipt.ok()
     }
 
     /// The node's proof that `ledger` has applied the payment `id`.

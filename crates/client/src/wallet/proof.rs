@@ -1,16 +1,15 @@
 //! Getting receipts, and keeping the newest trust map against which they are checked.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use trellis_ledger::trust::{
-    FollowError, Follower, MapChange, Restarts, SealedMap, SealedRulebook, SignedEdit,
-};
+use trellis_ledger::trust::{SealedMap, SealedRulebook};
 use trellis_ledger::{Genesis, Hash, Proof, Verifier};
 
 use super::Nodes;
+use super::following::updated;
+use super::present_chain::check_chain;
 use super::staleness::stalled_since;
 use crate::api::ErrorCode;
 use crate::{Client, ClientError};
@@ -56,8 +55,9 @@ impl Nodes {
         id: &Hash,
         ledger: Option<u64>,
     ) -> Result<Proof, ClientError> {
-        let known = &*verifier;
+        let known = &self.across_restarts(verifier.clone()).await;
         let ask = |node: Client| async move {
+            check_chain(&node, known).await?;
             let verifier = updated(&node, known).await?;
             let newest = verifier.newest();
             let reply = node
@@ -74,62 +74,6 @@ impl Nodes {
         let proof;
         (*verifier, proof) = self.ask(ask).await?;
         Ok(proof)
-    }
-}
-
-pub(super) async fn updated(node: &Client, known: &Verifier) -> Result<Verifier, ClientError> {
-    if let Some(anew) = known.anew_for_a_restart()
-        && let Ok(anew) = followed(node, anew, Verifier::follow).await
-        && anew.supersedes(known)
-    {
-        return Ok(anew);
-    }
-    followed(node, known.clone(), Verifier::follow).await
-}
-
-/// So many firms include an honest one.
-pub(super) fn more_than_may_lie(genesis: &Genesis) -> usize {
-    genesis.charter.safety_margin.max(1) as usize + 1
-}
-
-/// A reader of the node's newest map, even beyond restarts that `known` was not given, if at least `firms` survivors have sealed
-/// each. What it believes is as good as the word of that many firms. That is no proof to keep or to pass on.
-pub(super) async fn on_survivors_word(
-    node: &Client,
-    known: Verifier,
-    firms: usize,
-) -> Result<Follower, ClientError> {
-    let follow = |verifier: &mut Verifier, change: &MapChange| {
-        let survivors = change.edit.restart().into_iter();
-        if BTreeSet::from_iter(survivors.flat_map(|it| &it.survivors)).len() < firms {
-            return verifier.follow(change);
-        }
-        let given = verifier.newest().restarts.clone();
-        let shown = SignedEdit {
-            edit: change.edit.clone(),
-            approvals: Vec::new(),
-        };
-        let mut willing = verifier.clone().with_restarts(Restarts::new(vec![shown]));
-        willing.follow(change)?;
-        *verifier = willing.with_restarts(given);
-        Ok(())
-    };
-    Ok(followed(node, known, follow).await?.newest().clone())
-}
-
-async fn followed(
-    node: &Client,
-    mut verifier: Verifier,
-    follow: impl Fn(&mut Verifier, &MapChange) -> Result<(), FollowError>,
-) -> Result<Verifier, ClientError> {
-    loop {
-        let changes = node.map_changes(verifier.newest().sequence).await?.changes;
-        if changes.is_empty() {
-            return Ok(verifier);
-        }
-        changes
-            .iter()
-            .try_for_each(|change| follow(&mut verifier, change))?;
     }
 }
 
