@@ -1,0 +1,9 @@
+# Bug 1349: a restart turns an old confirmation into an error
+
+**Open.** No mend has been tried, and it has no test.
+
+**Who found it.** An independent test of wallets across restarts and restores.
+
+**How it showed.** After a restart that kept a payment, its key got the error that no node remembers it, though one of two nodes had it in its index.
+
+**The cause.** A payment from before a restart needs two witnesses, and the wallet asks them by the payment's id. A node without indexes could answer too, if it were asked for the recorded ledger.
