@@ -110,11 +110,15 @@ integration_tests() {
     jq -er ".packages[] | select(.name | $1) | .targets[] | select(.kind == [\"test\"] and .test) | \"--test=\" + .name"
 }
 
+# The line that puts a file of tests/gateway into the step `timed`.
+export NEEDS_A_CALM_DISK='^// Needs a calm disk: '
+
 # node_test ARGUMENTS...: Node's test runner. It also notes what each failing test said, for scripts/test to repeat at its end.
+# A file that has not ended after 20 minutes fails.
 node_test() {
   local usual=tap
   if [[ -t 1 ]]; then usual=spec; fi
-  node --test --test-reporter=$usual --test-reporter-destination=stdout \
+  node --test --test-timeout=1200000 --test-reporter=$usual --test-reporter-destination=stdout \
     --test-reporter="$failures_reporter" --test-reporter-destination="$TEST_RUN/${STEP:-step}.failures" "$@"
 }
 

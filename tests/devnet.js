@@ -17,7 +17,9 @@ export async function startDevnet() {
   const [dir, network] = [join(folder, "devnet"), inRepository("networks/small.toml")];
   const port = process.env.DEVNET_PORT ? ["--port", process.env.DEVNET_PORT] : [];
   const options = ["--dir", dir, "--network", network, "--for", "600", ...port];
-  const child = spawn(TRELLIS, ["devnet", ...options], { stdio: ["ignore", "pipe", "inherit"] });
+  const child = spawn(TRELLIS, ["devnet", ...options], { stdio: ["ignore", "pipe", "pipe"] });
+  // A devnet that had the runner's own pipe would keep the runner waiting after this file has timed out.
+  child.stderr.pipe(process.stderr);
   const ended = once(child, "exit");
   await new Promise((confirmed, failed) => {
     createInterface(child.stdout).on("line", (line) => line.includes("confirmed") && confirmed());

@@ -2,6 +2,7 @@ need_node
 need sqlite3 sqlite3
 need openssl openssl
 node_modules tests
+sdk_build
 lane operating
 build
 cd tests

@@ -18,7 +18,9 @@ export const trellis = `${process.env.TRELLIS_BIN ?? inRepository("target/releas
 export async function startDevnet(): Promise<{ dir: string; stop(): Promise<void> }> {
   const dir = await mkdtemp(`${tmpdir()}/trellis-`);
   const options = ["devnet", "--dir", dir, "--network", inRepository("networks/quick.toml"), "--for", "600"];
-  const devnet = spawn(trellis, options, { stdio: ["ignore", "pipe", "inherit"] });
+  const devnet = spawn(trellis, options, { stdio: ["ignore", "pipe", "pipe"] });
+  // A devnet that had the runner's own pipe would keep the runner waiting after this file has timed out.
+  devnet.stderr.pipe(process.stderr);
   const ended = once(devnet, "exit");
   await new Promise((resolve, reject) => {
     createInterface(devnet.stdout).on("line", (line) => line.includes("confirmed") && resolve(line));

@@ -7,10 +7,9 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Firm } from "./firms.js";
-import { Site, skipSyncs, sqliteFile, startNetwork } from "./processes.js";
+import { Site, sqliteFile, startNetwork } from "./processes.js";
 
-// A transfer that its partner leaves open must be cancelled in the second half of its 8 s.
-skipSyncs();
+// Needs a calm disk: a transfer that its partner leaves open must be cancelled in the second half of its 8 s.
 
 /** A gateway's payments last half of this. */
 const LIFETIME_MS = 16_000;

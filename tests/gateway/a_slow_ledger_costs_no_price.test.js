@@ -6,10 +6,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Firm } from "./firms.js";
 import { relayTo } from "./partner_firms.js";
-import { Site, eventually, skipSyncs, sqliteFile, startNetwork } from "./processes.js";
+import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
 
-// No comparison lasts longer than 5 s.
-skipSyncs();
+// Needs a calm disk: no comparison lasts longer than 5 s.
 
 test("the better desk wins, though it waits over a second for a ledger that the sender's firm lacks too", async (t) => {
   const site = await Site.open();

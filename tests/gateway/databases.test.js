@@ -8,12 +8,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { behindPooler } from "./failover.js";
 import { Firm } from "./firms.js";
-import { Site, eventually, skipSyncs, startNetwork, startPostgres, trellis } from "./processes.js";
+import { Site, eventually, startNetwork, startPostgres, trellis } from "./processes.js";
 import { whileStopped } from "./setbacks.js";
 import { keepPaying } from "./steady_load.js";
 
-// A failover is timed, and no payment may wait so long that it is turned away.
-skipSyncs();
+// Needs a calm disk: a failover is timed, and no payment may wait so long that it is turned away.
 
 /** As docs/gateway/running.md promises. */
 const FAILOVER_MS = 5_000;

@@ -4,11 +4,10 @@ import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 
 import { Firm, http } from "./firms.js";
-import { Site, eventually, skipSyncs, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
 import { loseSpare } from "./setbacks.js";
 
-// Payments last only 4 s here.
-skipSyncs();
+// Needs a calm disk: payments last only 4 s here.
 
 const LIFETIME_MS = 8_000;
 const usd = (from, to, amount) => ({ from, to, amount, asset: "USD" });

@@ -5,11 +5,10 @@ import { after, before, test } from "node:test";
 
 import { SCREENS, isFitForAll, launchBrowser, openOffice, rows } from "./browser.js";
 import { Firm } from "./firms.js";
-import { Site, clearOfMidnight, eventually, skipSyncs, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
 import { SETBACKS } from "./setbacks.js";
 
-// A look-up gives each firm 2 s, in which that firm must commit a note of it.
-skipSyncs();
+// Needs a calm disk: a look-up gives each firm 2 s, in which that firm must commit a note of it.
 
 const WORLD = ["+1", "+254", "+255", "+44"];
 const [LOOK_UPS, NAMES] = [8, 3];

@@ -7,11 +7,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Firm } from "./firms.js";
 import { outcome, relayTo, stallScreening } from "./partner_firms.js";
-import { Site, eventually, skipSyncs, sqliteFile, startNetwork } from "./processes.js";
+import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
 import { cloneOf } from "./setbacks.js";
 
-// A price changes while a trade waits, and its offer lasts 10 s.
-skipSyncs();
+// Needs a calm disk: a price changes while a trade waits, and its offer lasts 10 s.
 
 let site, north, east, south, northsNode, copysNode;
 

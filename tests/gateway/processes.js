@@ -4,7 +4,6 @@ import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { openSync, readFileSync, readdirSync } from "node:fs";
 import { chmod, chown, mkdir, mkdtemp, readFile, rename, rm, writeFile } from "node:fs/promises";
-import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -12,10 +11,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
 import { TRELLIS } from "../devnet.js";
+import { PortRange } from "../ports.js";
 
 const PATIENCE_MS = 120_000;
 const DAY_MS = 86_400_000;
-const PORTS_IN_A_BLOCK = 100;
+const PORTS = new PortRange({ first: Number(process.env.FIRST_PORT ?? 19_000), blocks: 40, portsInABlock: 100 });
 /** The wallet's commands whose first argument is the key that pays. */
 const PAYING_COMMANDS = ["pay", "issue", "redeem", "freeze", "thaw"];
 
@@ -39,39 +39,17 @@ export async function clearOfMidnight(neededMs = PATIENCE_MS) {
   if (leftMs < neededMs) await sleep(leftMs);
 }
 
-/**
- * For a file whose tests need ledgers or commits to fit into one of the gateway's own time limits. A ledger takes about a dozen syncs in a row, so a
- * disk that others keep busy stretches it from 50 ms to seconds. The programs that start after this call skip their syncs, which only a loss of
- * power could show.
- */
-export function skipSyncs() {
-  process.env.LD_PRELOAD = `libeatmydata.so ${process.env.LD_PRELOAD ?? ""}`;
-  if (!execFileSync("cat", ["/proc/self/maps"]).includes("libeatmydata")) throw new Error("this test needs eatmydata");
-}
-
-/** Holding the first port of a block claims it. A test that crashed has lost its claim, but may have left a server at another port of the block. */
-async function claimBlock(first) {
-  const claim = createServer().listen(first, "127.0.0.1").unref();
-  if (!(await once(claim, "listening").then(() => true, () => false))) return false;
-  const listening = [...(await readFile("/proc/net/tcp", "utf8")).matchAll(/:(\w{4}) 0{8}:0000 0A /g)].map(([, port]) => parseInt(port, 16));
-  return !listening.some((port) => port > first && port < first + PORTS_IN_A_BLOCK);
-}
-
 /** A folder and a block of ports, and whatever has been started in them. */
 export class Site {
   #cleanups = [];
-  #nextPort;
-  #endOfPorts;
+  #block;
 
-  static async open() {
+  static async open(ports = PORTS) {
     const site = new Site();
+    site.#block = await ports.claim();
     site.folder = await mkdtemp(join(tmpdir(), "trellis-gateway-"));
     // PostgreSQL will not run as root, so another user has to get through.
     await chmod(site.folder, 0o755);
-    // All ports are below those that the system hands out. FIRST_PORT moves them.
-    for (let first = Number(process.env.FIRST_PORT ?? 19_000); !site.#nextPort; first += PORTS_IN_A_BLOCK) {
-      if (await claimBlock(first)) [site.#nextPort, site.#endOfPorts] = [first + 1, first + PORTS_IN_A_BLOCK];
-    }
     return site;
   }
 
@@ -81,9 +59,7 @@ export class Site {
   }
 
   ports(count) {
-    // The next block is free in most runs, so a test that used it would fail only now and then.
-    if (this.#nextPort + count > this.#endOfPorts) throw new Error("this site has used up its block of ports; open another");
-    return (this.#nextPort += count) - count;
+    return this.#block.take(count);
   }
 
   onClose(cleanup) {
@@ -93,6 +69,7 @@ export class Site {
   /** With KEEP set, the folder stays for a look at the logs. */
   async close() {
     for (const cleanup of this.#cleanups) await cleanup();
+    this.#block.release();
     if (process.env.KEEP) console.log(`kept ${this.folder}`);
     else await rm(this.folder, { recursive: true, maxRetries: 3 });
   }
@@ -104,7 +81,9 @@ export async function startNetwork(site, { file = "quick.toml", charter = {}, op
   const [dir, description] = [join(site.folder, "devnet"), join(site.folder, "network.toml")];
   await writeFile(description, edit(await readFile(new URL(`../../networks/${file}`, import.meta.url), "utf8")));
   const words = ["devnet", "--dir", dir, "--network", description, "--port", site.ports(40), "--for", 3600, ...options];
-  const child = spawn(TRELLIS, words.map(String), { stdio: ["ignore", "pipe", "inherit"], env: site.environment });
+  const child = spawn(TRELLIS, words.map(String), { stdio: ["ignore", "pipe", "pipe"], env: site.environment });
+  // A devnet that had the runner's own pipe would keep the runner waiting after this file has timed out.
+  child.stderr.pipe(process.stderr);
   const [ended, printed] = [once(child, "exit"), []];
   site.onClose(() => (child.kill("SIGINT"), ended));
   process.on("exit", () => child.kill("SIGINT"));

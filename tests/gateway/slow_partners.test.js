@@ -8,11 +8,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { beneficiaryOf, frontOf, gate, outcome, person, stallScreening } from "./partner_firms.js";
-import { Site, clearOfMidnight, eventually, skipSyncs, sqliteFile, startNetwork } from "./processes.js";
+import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork } from "./processes.js";
 import { SETBACKS } from "./setbacks.js";
 
-// Replies are told apart by a few seconds, and a gateway takes 3 s without a ledger for a stall.
-skipSyncs();
+// Needs a calm disk: replies are told apart by a few seconds, and a gateway takes 3 s without a ledger for a stall.
 
 /** Longer than an authorization lasts. */
 const SLOW_SCREENING_MS = 6_000;

@@ -6,11 +6,10 @@ import { after, before, test } from "node:test";
 import { Firm } from "./firms.js";
 import { beneficiaryOf, frontOf, gate, outcome, person, speakAs, stallScreening } from "./partner_firms.js";
 import { rowsOf, steer, untilItIs } from "./payouts.js";
-import { Site, clearOfMidnight, eventually, skipSyncs, sqliteFile, startNetwork } from "./processes.js";
+import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork } from "./processes.js";
 import { randomHex } from "./rival.js";
 
-// Names change while a transfer waits, and its authorization lasts 5 s.
-skipSyncs();
+// Needs a calm disk: names change while a transfer waits, and its authorization lasts 5 s.
 
 let site, network, shop, east, south, toEast, toSouth;
 let numbers = 0;

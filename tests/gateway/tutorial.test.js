@@ -7,10 +7,9 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 
 import { TRELLIS } from "../devnet.js";
-import { Site, clearOfMidnight, run, skipSyncs } from "./processes.js";
+import { Site, clearOfMidnight, run } from "./processes.js";
 
-// Its quote must come within 5 s, and the page asks only once.
-skipSyncs();
+// Needs a calm disk: its quote must come within 5 s, and the page asks only once.
 
 const END_OF_STEP = "=== end of step ===";
 const PATIENCE_S = 120;

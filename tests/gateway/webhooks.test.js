@@ -10,11 +10,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { knownBug } from "../known_bugs.js";
 import { Firm, http } from "./firms.js";
-import { Site, eventually, skipSyncs, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 import { cloneOf, loseSpare, whileStopped } from "./setbacks.js";
 
-// A gateway that fails to renew its lease for 2.5 s leaves its events to its twin, which sends them again.
-skipSyncs();
+// Needs a calm disk: a gateway that fails to renew its lease for 2.5 s leaves its events to its twin, which sends them again.
 
 let site, network;
 

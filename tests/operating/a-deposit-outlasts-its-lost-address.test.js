@@ -8,7 +8,7 @@ import { Firms, allNeed, eventually } from "./firms.js";
 import { STAYING, backUp } from "./going_back.js";
 
 test("books that begin again with an empty database credit a deposit to an address that was given up", async (t) => {
-  const it = await Firms.found(t, 33, allNeed(3, ["a", "b", "c", "d"]));
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]));
   const gateway = await it.openGateway("a", STAYING);
   const restart = await backUp(it);
   const { address } = await gateway.addCustomer("gus");

@@ -13,8 +13,8 @@ async function changeTheMap(it) {
   await it.propose("d", `--rotate-admin ${admin} --key d/next.key`);
 }
 
-async function loseLedgersAndRebuild(t, block, meanwhile) {
-  const it = await Firms.found(t, block, allNeed(3, ["a", "b", "c", "d"]));
+async function loseLedgersAndRebuild(t, meanwhile) {
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]));
   const gateway = await it.openGateway("a", STAYING);
   await Promise.all([gateway.addCustomer("shop"), gateway.deposit(10)]);
   await eventually("the deposit is credited", gateway.balance);
@@ -58,7 +58,7 @@ async function loseLedgersAndRebuild(t, block, meanwhile) {
 }
 
 async function loseOnlyUnsavedLedgers(t) {
-  const it = await Firms.found(t, 34, allNeed(3, ["a", "b", "c", "d"]));
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]));
   const gateway = await it.openGateway("a", STAYING);
   await Promise.all([gateway.addCustomer("shop"), gateway.deposit(10)]);
   await eventually("the deposit is credited", gateway.balance);
@@ -83,7 +83,7 @@ async function loseOnlyUnsavedLedgers(t) {
 }
 
 describe("a gateway whose ledgers were given up stops, lists what is lost, and pays again once rebuilt", { concurrency: true }, () => {
-  test("if they held only payments", (t) => loseLedgersAndRebuild(t, 27));
-  test("if they changed the trust map", (t) => loseLedgersAndRebuild(t, 28, changeTheMap));
+  test("if they held only payments", (t) => loseLedgersAndRebuild(t));
+  test("if they changed the trust map", (t) => loseLedgersAndRebuild(t, changeTheMap));
   test("if it had died before it saved any of them", loseOnlyUnsavedLedgers);
 });

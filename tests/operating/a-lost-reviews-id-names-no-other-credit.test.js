@@ -8,7 +8,7 @@ import { Firms, allNeed, eventually } from "./firms.js";
 import { STAYING, backUp } from "./going_back.js";
 
 test("no review gets the id of one that a restart of the network gave up", async (t) => {
-  const it = await Firms.found(t, 35, allNeed(3, ["a", "b", "c", "d"]));
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]));
   const gateway = await it.openGateway("a", STAYING);
   const token = (await it.ok("gateway token gw/gateway.toml officer read review")).trim();
   it.write("gw/gateway.toml", `${it.read("gw/gateway.toml")}\n[compliance]\n`);

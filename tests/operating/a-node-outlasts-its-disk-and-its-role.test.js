@@ -11,7 +11,7 @@ const withoutIndexesAtE = (text, name) => (name === "e-1" ? text.replace(/^index
 const moreTerms = async (it) => `[[funds]]\nowner = "${(await it.ok("wallet new heir")).trim()}"\nasset = "USD"\namount = "7.00"`;
 
 test("in a network of five firms that need four", async (t) => {
-  const it = await Firms.found(t, 49, allNeed(4, ["a", "b", "c", "d", "e"]), { settings: withoutIndexesAtE, moreTerms });
+  const it = await Firms.found(t, allNeed(4, ["a", "b", "c", "d", "e"]), { settings: withoutIndexesAtE, moreTerms });
   const serves = (name) => eventually(`${name} serves`, async () => (await it.info(name)).serving);
   const put = async (name, role, through) => {
     const { dir, address } = it.nodes[name];

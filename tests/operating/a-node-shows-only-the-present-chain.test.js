@@ -13,7 +13,7 @@ import { STAYING, backUp } from "./going_back.js";
 const ABSENCE_MS = 3_500;
 
 test("in a network of four firms that need three", async (t) => {
-  const it = await Firms.found(t, 44, allNeed(3, ["a", "b", "c", "d"]), { ledgerMs: 100, settings: withArchive });
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]), { ledgerMs: 100, settings: withArchive });
   const [quorum, all] = [["a-1", "b-1", "c-1"], Object.keys(it.nodes)];
 
   await t.test("a statement has a closing balance only for a period that the node has seen end", async () => {
@@ -108,7 +108,7 @@ test("in a network of four firms that need three", async (t) => {
 
 test("a node of a chain that a restart gave up does not stop the survivors", async (t) => {
   const settings = (text, _, it) => text.replace(/^seeds = .*/m, `seeds = ["${it.nodes["c-1"].address}"]`);
-  const it = await Firms.found(t, 44, allNeed(3, ["a", "b", "c", "d"]), { settings });
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]), { settings });
   const restart = await backUp(it);
   const { ledger } = await it.pay(20);
   await it.stop("c-1");
@@ -121,7 +121,7 @@ test("a node of a chain that a restart gave up does not stop the survivors", asy
 });
 
 test("a firm that the others have left behind is told whom it waits for, and what to do", async (t) => {
-  const it = await Firms.found(t, 44, { ...allNeed(3, ["a", "b", "c", "d"]), e: "4 of a,b,c,d,f", f: "3 of a,b,c,d" }, { ledgerMs: 100 });
+  const it = await Firms.found(t, { ...allNeed(3, ["a", "b", "c", "d"]), e: "4 of a,b,c,d,f", f: "3 of a,b,c,d" }, { ledgerMs: 100 });
   await it.kill("d-1", "f-1");
   const advice = /waiting for .*d-1.*\ngone ahead +3: a-1, b-1, c-1\nwhat to do .*--rely-on/;
   await eventually("its status says so", async () => advice.test(await it.status("e-1")));

@@ -15,7 +15,7 @@ test("a new customer spends its funds of the genesis at once, and is refused mor
     const { address } = new DirectPayer(it.url("a-1"), noNetwork, customerSecret(it.path("early"), "heir"));
     return `[[funds]]\nowner = "${address}"\nasset = "USD"\namount = "7.00"`;
   };
-  const it = await Firms.found(t, 26, allNeed(3, ["a", "b", "c", "d"]), { ledgerMs: 500, moreTerms });
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]), { ledgerMs: 500, moreTerms });
   await it.kill("d-1");
   const gateway = await it.openGateway("a", ["d-1", "a-1"], { key, file: "early/seed.key" });
   const pay = (amount) => gateway.pay(`pay-${amount}`, "heir", "maria", amount).then(({ code, status }) => code ?? status);

@@ -50,7 +50,7 @@ const rebuild = async (it, folder) => {
 };
 
 test("after a restart of the network that gave up ledgers", async (t) => {
-  const it = await Firms.found(t, 38, allNeed(3, ["a", "b", "c", "d"]));
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]));
   const gateway = await it.openGateway("a", STAYING);
   const ask = await addOfficer(it);
   const balance = async (id) => (await ask("GET", `/v1/customers/${id}/balances`)).balances[0]?.amount;
@@ -141,7 +141,7 @@ test("after a restart of the network that gave up ledgers", async (t) => {
 });
 
 test("after a restart whose new chain accepts a lost append again", async (t) => {
-  const it = await Firms.found(t, 38, allNeed(3, ["a", "b", "c", "d"]), { moreCharter: "max_lifetime_ms = 3600000" });
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]), { moreCharter: "max_lifetime_ms = 3600000" });
   const gateway = await it.openGateway("a", STAYING);
   const eraser = (await it.ok("gateway token gw/gateway.toml eraser erase")).trim();
   await it.ok("gateway token gw/gateway.toml stolen read");
@@ -201,7 +201,7 @@ test("a payment that was refused after its screening does not pay by itself afte
   await once(service.listen(0, "127.0.0.1"), "listening");
   t.after(() => service.close().closeAllConnections());
   const url = `http://127.0.0.1:${service.address().port}`;
-  const it = await Firms.found(t, 38, allNeed(3, ["a", "b", "c", "d"]));
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]));
   const gateway = await it.openGateway("a", STAYING);
   await Promise.all([gateway.addCustomer("shop"), gateway.deposit(10)]);
   await eventually("the deposit is credited", gateway.balance);

@@ -13,7 +13,7 @@ const settings = (...given) =>
     .replace(/^(# )?every_ledgers = .*/m, "every_ledgers = 20");
 
 test("in a network that makes a snapshot every 20 ledgers", async (t) => {
-  const it = await Firms.found(t, 45, allNeed(4, ["a", "b", "c", "d", "e"]), { ledgerMs: 60, settings });
+  const it = await Firms.found(t, allNeed(4, ["a", "b", "c", "d", "e"]), { ledgerMs: 60, settings });
 
   await t.test("a node that starts from one can prove changes that led back to its own map", async () => {
     const map = async () => (await it.info("a-1")).tip.trust_map;
@@ -56,7 +56,7 @@ test("in a network that makes a snapshot every 20 ledgers", async (t) => {
 
 test("a new node gets the seals of retired keys from a peer that has pruned them", async (t) => {
   const pruning = (text, name, it) => (name === "a-1" ? settings(text, name, it).replace(/^(# )?budget_mb = .*/m, "budget_mb = 1") : text);
-  const it = await Firms.found(t, 45, allNeed(3, ["a", "b", "c", "d"]), { ledgerMs: 40 });
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]), { ledgerMs: 40 });
   const { id, ledger } = await it.pay();
   const receiptAt = (name) => it.get(name, `/v1/payments/${id}/receipt?ledger=${ledger}`);
   let first, again;
@@ -81,7 +81,7 @@ test("a new node gets the seals of retired keys from a peer that has pruned them
 
 // A node may happen to get those seals while it catches up.
 knownBug(1025, test, { racy: true })("a node that cannot get the seals of retired keys still gives a receipt", async (t) => {
-  const it = await Firms.found(t, 45, allNeed(3, ["a", "b", "c", "d"]), { ledgerMs: 100 });
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]), { ledgerMs: 100 });
   const { id, ledger } = await it.pay();
   for (const firm of ["b", "c", "d"]) await it.replaceKey(firm, `${firm}-1`, `${firm}-1`, `${firm}-new`, "a-1");
   await it.kill("a-1");

@@ -9,7 +9,7 @@ import { Firms, allNeed, eventually } from "./firms.js";
 import { backUp } from "./going_back.js";
 
 test("after a restart that gave up ledgers", async (t) => {
-  const it = await Firms.found(t, 31, allNeed(3, ["a", "b", "c", "d"]));
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]));
   const [key, journal] = [Key.generate(), memoryJournal()];
   const mapStore = { maps: [], load: async () => mapStore.maps, save: async (maps) => void (mapStore.maps = maps) };
   const own = (words) => `wallet --home own ${words}`;
@@ -76,7 +76,7 @@ test("after a restart that gave up ledgers", async (t) => {
 });
 
 test("a wallet that has seen its plan become void takes no receipt from a later restart by the same survivors", async (t) => {
-  const it = await Firms.found(t, 32, allNeed(3, ["a", "b", "c", "d"]));
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]));
   const connect = () => it.ok(`wallet --home own connect ${it.url("a-1")} --network ${it.network} --firm a`);
   await connect();
   await it.stop("c-1", "d-1");

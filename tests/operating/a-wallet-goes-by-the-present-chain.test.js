@@ -13,7 +13,7 @@ import { KINDS } from "./wallets.js";
 const REJECTED = { status: "rejected", rejection: { reason: "wrong_owner", input: 1 }, message: "no" };
 
 test("a wallet that has been given a restart", { timeout: 900_000 }, async (t) => {
-  const it = await Firms.found(t, 43, allNeed(3, ["a", "b", "c", "d"]));
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]));
   const issuer = (await it.ok("key show wallet/keys/mint.json")).trim();
   const addAsset = (code, signers) => it.propose("a", `--add-asset ${code} --decimals 2 --issuer ${issuer} --key wallet/keys/mint.json --restarts-in wallet`, { signers });
   const wallets = [];
@@ -47,7 +47,7 @@ test("a wallet that has been given a restart", { timeout: 900_000 }, async (t) =
     await t.test(`counts no node as a witness that has not gone through the restart, in ${kind}`, async () => {
       let hides = false;
       const hideRestart = (path, reply) => void (hides && path === "/v1/trust/changes" && (reply.changes = []));
-      const leftOut = () => lyingNode({ ports: () => it.nextPort++ }, { api: it.url("a-1") }, hideRestart, { forSdk: wallet.isSdk, answer: REJECTED });
+      const leftOut = () => lyingNode({ ports: it.ports }, { api: it.url("a-1") }, hideRestart, { forSdk: wallet.isSdk, answer: REJECTED });
       await wallet.connect([await leftOut(), await leftOut(), it.url("a-1")], restart);
       hides = true;
       assert.equal(await wallet.pay("tea"), "confirmed");

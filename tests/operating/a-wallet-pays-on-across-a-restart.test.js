@@ -13,7 +13,7 @@ import { KINDS, shop } from "./wallets.js";
 const LEAST_HALT_MS = 11_000;
 
 test("a wallet that was not given a restart", { timeout: 600_000 }, async (t) => {
-  const it = await Firms.found(t, 42, allNeed(3, ["a", "b", "c", "d"]), { moreCharter: "max_lifetime_ms = 600000" });
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]), { moreCharter: "max_lifetime_ms = 600000" });
   const wallets = [];
   for (const nodes of [["a-1", "b-1"], ["a-1", "c-1"], ["a-1"]]) {
     for (const [kind, make] of KINDS) wallets.push({ ...(await make(t, it, nodes)), name: `in ${kind}, with the nodes ${nodes.join(" and ")}` });

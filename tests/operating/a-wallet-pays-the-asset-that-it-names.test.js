@@ -7,7 +7,7 @@ import { Firms, allNeed, eventually } from "./firms.js";
 import { STAYING, backUp } from "./going_back.js";
 
 test("a wallet pays in the asset that it was told, though a restart has given that code another number", async (t) => {
-  const it = await Firms.found(t, 39, allNeed(3, ["a", "b", "c", "d"]));
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]));
   const issuer = (await it.ok("key show wallet/keys/mint.json")).trim();
   const saved = `wallet/${it.network}.rulebook.json`;
   async function add(code, signers) {

@@ -5,11 +5,11 @@ import { describe, test } from "node:test";
 
 import { Firms, allNeed, withArchive } from "./firms.js";
 
-const found = (t, block) => Firms.found(t, block, allNeed(3, ["a", "b", "c", "d"]), { settings: withArchive });
+const found = (t) => Firms.found(t, allNeed(3, ["a", "b", "c", "d"]), { settings: withArchive });
 
 describe("an archive", { concurrency: true }, () => {
   test("gives a receipt for a payment in a ledger that its node fetched without seals", async (t) => {
-    const it = await found(t, 24);
+    const it = await found(t);
     await it.stop("d-1");
     // A node that comes back may still get the seals on the few ledgers after its own last.
     await it.closeLedgers(100);
@@ -25,7 +25,7 @@ describe("an archive", { concurrency: true }, () => {
   });
 
   test("is not restored in silence up to a restart that is not installed", async (t) => {
-    const it = await found(t, 25);
+    const it = await found(t);
     await it.kill("c-1", "d-1");
     await it.ok(`recover install ${await it.restart("restart.json", ["a", "b"], ["c", "d"])} .`);
     await it.pay(3);

@@ -9,7 +9,7 @@ import { test } from "node:test";
 import { Firms, allNeed, eventually, withArchive } from "./firms.js";
 
 test("in a network that rests between payments", async (t) => {
-  const it = await Firms.found(t, 46, allNeed(3, ["a", "b", "c", "d"]), { settings: withArchive });
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]), { settings: withArchive });
   const all = Object.keys(it.nodes);
   const receipt = (id, ledger) => it.run(`archive receipt archive-a-1 ${id} --network ${it.network} --firm a --ledger ${ledger}`);
   const { id, ledger } = await it.pay();
@@ -40,7 +40,7 @@ test("in a network that rests between payments", async (t) => {
     startWithoutDisk();
     await eventually("it exits", () => node.process.exitCode);
     assert.match(it.log("d-1"), /cannot listen on/);
-    await it.propose("d", `--move-node d-1=127.0.0.1:${it.nextPort++}`);
+    await it.propose("d", `--move-node d-1=127.0.0.1:${it.ports(1)}`);
     startWithoutDisk();
     await eventually("it serves or exits", async () => node.process.exitCode || (await it.info("d-1")).serving);
     assert.equal(node.process.exitCode, null, it.log("d-1"));

@@ -9,7 +9,7 @@ const OLD = { moreCharter: "protocol = 2" };
 
 test("a map that has room for a restore keeps it, and the move to protocol 3 puts it in the charter", async (t) => {
   const signers = ["a", "b", "c", "d", "e"];
-  const it = await Firms.found(t, 47, allNeed(4, signers), OLD);
+  const it = await Firms.found(t, allNeed(4, signers), OLD);
   const { code, all } = await it.run('trust propose --firm b --rely-on "3 of (a, b, c, d)" --key b/admin.key --unchecked');
   assert.notEqual(code, 0, all);
   assert.match(all, /takes away the map's room/);
@@ -19,7 +19,7 @@ test("a map that has room for a restore keeps it, and the move to protocol 3 put
 });
 
 test("firms whose map has no room move to protocol 3 only by accepting the risk in so many words", async (t) => {
-  const it = await Firms.found(t, 47, allNeed(3, ["a", "b", "c", "d"]), OLD);
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]), OLD);
   const { code, all } = await it.run("trust plan --firm a --charter protocol=3");
   assert.notEqual(code, 0, all);
   assert.match(all, /no room for one/);

@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { Firms, allNeed, withArchive } from "./firms.js";
 
 test("the tools of an archive", async (t) => {
-  const it = await Firms.found(t, 36, allNeed(3, ["a", "b", "c", "d"]), { settings: withArchive });
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]), { settings: withArchive });
   await it.closeLedgers(600);
   // A start ends a segment of the log.
   await it.stop("a-1");

@@ -8,7 +8,7 @@ import { TRELLIS } from "../devnet.js";
 import { Firms, allNeed, eventually } from "./firms.js";
 
 test("in a network of four firms", async (t) => {
-  const it = await Firms.found(t, 37, allNeed(3, ["a", "b", "c", "d"]));
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]));
 
   await t.test("a signature that cannot be written leaves the earlier ones in the file", async () => {
     await it.ok("trust plan --firm a --charter max_firm_bytes=2097152 --out motion.json");

@@ -7,6 +7,7 @@ import { fileURLToPath } from "node:url";
 import { TRELLIS } from "../devnet.js";
 import { Firm, http } from "../gateway/firms.js";
 import { Site, run, sqliteFile, startNetwork, startPostgres } from "../gateway/processes.js";
+import { PortRange } from "../ports.js";
 
 /** Each release's block of ports. A trust map names its nodes' ports, so a saved network needs the same ones again. */
 const FIRST_PORTS = { "0.1.0": 18_700, "5c0b2fb9": 18_800, "5c0b2fb9-busy": 18_900, "0.2.0": 18_600 };
@@ -22,8 +23,8 @@ token_daily_limits = { no-desk = { USD = "30" } }`;
 export const savedFile = (release) => fileURLToPath(new URL(`${release}.tar.xz`, import.meta.url));
 
 export async function openSite(release) {
-  process.env.FIRST_PORT = FIRST_PORTS[release];
-  return Object.assign(await Site.open(), { networkFile: release === "0.2.0" ? "network-0.2.0.toml" : "network.toml" });
+  const ports = new PortRange({ first: FIRST_PORTS[release], blocks: 1, portsInABlock: 100 });
+  return Object.assign(await Site.open(ports), { networkFile: release === "0.2.0" ? "network-0.2.0.toml" : "network.toml" });
 }
 
 /** A devnet starts again only with the file that founded it. */
