@@ -8,4 +8,4 @@
 
 **The fix.** Before it records an erasure, the gateway dates all that it has of the customer no later than the present ledger. That costs three statements.
 
-**The test** is in `tests/gateway/details_outlast_a_restore.test.js`, and names this bug.
+**The test** is in `tests/gateway/erasures_outlast_a_restore.test.js`, and names this bug.

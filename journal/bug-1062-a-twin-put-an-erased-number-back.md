@@ -12,4 +12,4 @@
 
 **What has no fix.** If all that said whose the number was is lost as well, nothing can know. The same holds for a name in a late note about somebody else.
 
-**The tests** are in `tests/gateway/details_outlast_a_restore.test.js`, and name this bug.
+**The tests** are in `tests/gateway/erasures_outlast_a_restore.test.js`, and name this bug.

@@ -8,4 +8,4 @@
 
 **The fix.** With `[compliance]`, the books keep a number that a customer gives up, until its erasure. That takes one more row for each change. Numbers that were given up under 0.2.0 are not kept.
 
-**The test** is in `tests/gateway/details_outlast_a_restore.test.js`, and names this bug.
+**The test** is in `tests/gateway/erasures_outlast_a_restore.test.js`, and names this bug.

@@ -8,4 +8,4 @@
 
 **The fix.** The erasure follows who had each number, by the log's `PUT`s and imports. In doubt it is the erased customer's, and so it is in an entry with all the words of that customer's name. A path still loses the number, since the next entry says whom it named (bug 804).
 
-**The test** is in `tests/gateway/details_outlast_a_restore.test.js`, and names this bug.
+**The test** is in `tests/gateway/erasures_outlast_a_restore.test.js`, and names this bug.

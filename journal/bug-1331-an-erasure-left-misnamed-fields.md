@@ -8,4 +8,4 @@
 
 **The fix.** A body that is not a customer's details goes whole.
 
-**The test** is in `tests/gateway/details_outlast_a_restore.test.js`, and names this bug.
+**The test** is in `tests/gateway/erasures_outlast_a_restore.test.js`, and names this bug.

@@ -160,7 +160,11 @@ ${partners.map((firm) => `${firm.name.includes(".") ? JSON.stringify(firm.name) 
   async ready() {
     // The certificate is the last thing that `/ready` checks, so a gateway with a false one is as ready as it can be once it names that.
     const isReady = ({ status, body }) => (this.options.certifiedBy ? /not signed by the admin key/.test(body.message) : status === 200);
-    for (const { url, name } of this.gateways) await eventually(`${name} is ready`, async () => isReady(await http(`${url}/ready`)));
+    for (const { url, name, log } of this.gateways) {
+      await eventually(`${name} is ready`, async () => isReady(await http(`${url}/ready`))).catch(async (error) => {
+        throw new Error(`${error.message}. Its log ends: ${(await readFile(log, "utf8").catch(() => "")).slice(-1000)}`, { cause: error });
+      });
+    }
   }
 
   /** One request to one gateway. */
