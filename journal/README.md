@@ -190,6 +190,8 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [gateway-fault-tests-restored](gateway-fault-tests-restored.md) | A verdict on each of the gateway's fault tests that had been loosened |
 | [known-faults-of-gateways](known-faults-of-gateways.md) | A verdict on the faults of gateways that were known from reading |
 | [promises-at-c4a70cc3](promises-at-c4a70cc3.md) | An independent verdict on each of the 217 promises |
+| [promises-at-b1076c98](promises-at-b1076c98.md) | The same for a later build, on an overloaded machine |
+| [seeds-and-the-lab-at-b1076c98](seeds-and-the-lab-at-b1076c98.md) | No decision: fresh seeds of the simulator, and why the lab's tests fail on an overloaded machine |
 | [what-the-mends-cost](what-the-mends-cost.md) | Keep the checks on a payment's path, which take the p99 within a firm from 1.1 to 2.1 s |
 
 ## Bugs
