@@ -1,6 +1,6 @@
 # Bug 1349: a restart turns an old confirmation into an error
 
-**Open.** No mend has been tried, and it has no test.
+**Open in part.** The mend of [bug 1360](bug-1360-a-kept-payment-blocked-a-wallet.md) covers the last 100,000 ledgers before the restart. The rest has no test.
 
 **Who found it.** An independent test of wallets across restarts and restores.
 

@@ -2,7 +2,7 @@
 
 import type { Node } from "./nodes.js";
 import type { MapChange, Verifier } from "./receipt.js";
-import type { Restart } from "./trust.js";
+import { type Restart, type TrustMap, largestQuorum, validatorsOf } from "./trust.js";
 
 /** Takes `verifier` through every change that the node has and it has not. */
 export async function updateMap(node: Node, verifier: Verifier): Promise<void> {
@@ -17,24 +17,29 @@ export async function updateMap(node: Node, verifier: Verifier): Promise<void> {
 
 /**
  * A reader of the node's newest map, even beyond restarts that `known` was not given, if at least `firms` survivors have sealed
- * each. What it believes is as good as the word of that many firms. That is no proof to keep or to pass on.
+ * each. What it believes is as good as the word of that many firms. That is no proof to keep or to pass on. If they must
+ * `beNeeded`, the other firms may have no quorum, with which the wallet's other nodes could be going on.
  */
-export function onSurvivorsWord(node: Node, known: Verifier, firms: number): Promise<Verifier> {
-  return follow(node, known.alsoGiven([]), ({ survivors }) => new Set(survivors).size >= firms);
+export function onSurvivorsWord(node: Node, known: Verifier, firms: number, beNeeded: boolean): Promise<Verifier> {
+  return follow(node, known.alsoGiven([]), ({ survivors }, halted) => {
+    const others = validatorsOf(halted.firms.filter(({ name }) => !survivors.includes(name)));
+    const areNeeded = largestQuorum(halted, new Set(others.map(({ name }) => name))).size === 0;
+    return new Set(survivors).size >= firms && (areNeeded || !beNeeded);
+  });
 }
 
 /** From a restart that it `admits`, it goes on with a copy of `verifier`. */
 export async function follow(
   node: Node,
   verifier: Verifier,
-  admits?: (restart: Restart) => boolean,
+  admits?: (restart: Restart, halted: TrustMap) => boolean,
 ): Promise<Verifier> {
   for (;;) {
     const after = verifier.sequence;
     const { changes } = await node.get<{ changes: MapChange[] }>(`/v1/trust/changes?after=${after}`);
     for (const change of changes) {
       const { restart } = change.edit.change;
-      if (restart && admits?.(restart)) verifier = verifier.alsoGiven([restart]);
+      if (restart && admits?.(restart, verifier.map)) verifier = verifier.alsoGiven([restart]);
       // Another call may have gone ahead meanwhile.
       if (change.header.sequence > verifier.sequence) verifier.follow(change);
     }

@@ -90,7 +90,7 @@ export class Notary {
       if (!(doubt instanceof UnknownRestart && isUnopposed)) throw doubt;
       return (await this.#survivorsReceipt(node, id, word.ledger)).receipt;
     });
-    if (mayBeGivenUp && !isWitnessed && !this.verifier.outlastsRestarts(header)) throw unwitnessed(word);
+    if (mayBeGivenUp && !isWitnessed && !(await this.chain.hasKept(node, header))) throw unwitnessed(word);
     return { status: "confirmed", ledger: header.sequence, first_output };
   }
 
@@ -136,7 +136,7 @@ export class Notary {
 
   /** The same, from beyond a restart that the wallet was not given. Its survivors' seals stand in for witnesses. */
   async #survivorsReceipt(node: Node, id: Hex, ledger: number): Promise<Shown> {
-    const reader = await onSurvivorsWord(node, this.verifier, this.#enoughFirms).catch((doubt) => {
+    const reader = await onSurvivorsWord(node, this.verifier, this.#enoughFirms, this.witnesses > 1).catch((doubt) => {
       throw doubt instanceof UnknownRestart
         ? new Refusal({ code: "unwitnessed", retry: false, message: doubt.message })
         : doubt;

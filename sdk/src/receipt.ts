@@ -145,6 +145,11 @@ export class Verifier {
     return this.#maps;
   }
 
+  /** The newest. */
+  get map(): TrustMap {
+    return this.#mapAfter(this.#maps.length);
+  }
+
   /** The ledger that left the newest map. */
   get sequence(): number {
     return this.#maps.at(-1)?.header.sequence ?? 0;

@@ -5,12 +5,14 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { slowClock } from "../slow_clock.js";
-import { program } from "../wallets/users.js";
+import { lyingNode, program } from "../wallets/users.js";
 import { Firms, allNeed, eventually } from "./firms.js";
 import { KINDS, shop } from "./wallets.js";
 
 /** Longer than a wallet tries any read. */
 const LEAST_HALT_MS = 11_000;
+
+const untilInForce = (it) => eventually("the restart is in force", async () => (await it.get("a-1", "/v1/trust/changes")).changes?.length);
 
 test("a wallet that was not given a restart", { timeout: 600_000 }, async (t) => {
   const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]), { moreCharter: "max_lifetime_ms = 600000" });
@@ -25,11 +27,20 @@ test("a wallet that was not given a restart", { timeout: 600_000 }, async (t) =>
   const pendingAt = async (name) => (await it.info(name)).pending_payments;
   await eventually("the payments have been sent", async () => (await pendingAt("a-1")) >= wallets.length);
   await sleep(LEAST_HALT_MS);
-  await it.restart("restart.json", ["a", "b"], ["c", "d"]);
+  const restart = await it.planRestart("restart.json", ["a", "b"], ["c", "d"]);
+  await it.installRestart(restart, ["a-1", "b-1"]);
+  await untilInForce(it);
 
   for (const [place, { name, pay }] of wallets.entries()) {
     await t.test(`confirms a payment that waited through the halt, and the next, ${name}`, async () => {
       assert.deepEqual([await waiting[place], await pay("after")], ["confirmed", "confirmed"]);
+    });
+  }
+
+  for (const { name, pay, connect } of wallets.slice(2, 4)) {
+    await t.test(`once it is given the restart, needs no second node for a payment that was kept, ${name}`, async () => {
+      await connect(["a-1", "c-1"].map(it.url), restart);
+      assert.equal(await pay("before"), "confirmed");
     });
   }
 
@@ -40,4 +51,18 @@ test("a wallet that was not given a restart", { timeout: 600_000 }, async (t) =>
       assert.equal(code, 0, all);
     }
   });
+});
+
+test("survivors that the other firms could do without are no witnesses for a wallet that lacks their restart", { timeout: 600_000 }, async (t) => {
+  const it = await Firms.found(t, 42, allNeed(5, [..."abcdefg"]));
+  const [wallets, gone] = [[], [..."cdefg"]];
+  for (const [, make] of KINDS) wallets.push(await make(t, it, ["a-1"]));
+  const refusal = { code: "bad_request", retry: false, message: "not today" };
+  for (const { connect, isSdk } of wallets) {
+    await connect([it.url("a-1"), await lyingNode({ ports: () => it.nextPort++ }, { api: it.url("a-1") }, () => {}, { forSdk: isSdk, refusal })]);
+  }
+  await it.kill(...gone.map((firm) => `${firm}-1`));
+  await it.restart("restart.json", ["a", "b"], gone);
+  await untilInForce(it);
+  for (const { pay } of wallets) assert.match(await pay("rent"), /not today/);
 });

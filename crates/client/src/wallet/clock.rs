@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use trellis_ledger::{Genesis, Hash, JunkRules, Verifier};
 
-use super::following::{more_than_may_lie, on_survivors_word};
+use super::following::{Survivors, more_than_may_lie, on_survivors_word};
 use super::staleness::{now_ms, stalled_since};
 use super::{Nodes, WalletError};
 use crate::api::Network;
@@ -49,7 +49,11 @@ async fn check_time(node: &Client, reply: &Network, genesis: &Genesis) -> Result
     }
     // A reader who names no firm of the map is convinced by any quorum.
     let verifier = Verifier::new(genesis, "");
-    let newest = on_survivors_word(node, verifier, more_than_may_lie(genesis)).await?;
+    let survivors = Survivors {
+        at_least: more_than_may_lie(genesis),
+        are_needed: false,
+    };
+    let newest = on_survivors_word(node, verifier, survivors).await?;
     let sealed = node.rulebook(&newest.roster.map().firms[0].name).await?;
     let proved_ms = sealed.sealed.header.close_time_ms;
     if newest.believes(&sealed.sealed) && reply.close_time_ms <= proved_ms.saturating_add(slack_ms)

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use trellis_ledger::trust::{FollowError, Follower, MapChange, Restarts, SignedEdit};
+use trellis_ledger::trust::{
+    FollowError, Follower, MapChange, Restart, Restarts, Roster, SignedEdit,
+};
 use trellis_ledger::{Genesis, Verifier};
 
 use crate::{Client, ClientError};
@@ -22,16 +24,35 @@ pub(super) fn more_than_may_lie(genesis: &Genesis) -> usize {
     genesis.charter.safety_margin.max(1) as usize + 1
 }
 
-/// A reader of the node's newest map, even beyond restarts that `known` was not given, if at least `firms` survivors have sealed
-/// each. What it believes is as good as the word of that many firms. That is no proof to keep or to pass on.
+/// Whose seals will do on a restart that a wallet was not given.
+#[derive(Clone, Copy)]
+pub(super) struct Survivors {
+    pub at_least: usize,
+    /// The other firms must have no quorum, or the wallet's other nodes may be going on without these.
+    pub are_needed: bool,
+}
+
+impl Survivors {
+    fn admit(self, restart: &Restart, halted: &Roster) -> bool {
+        let validators = halted.validators();
+        let theirs = validators
+            .iter()
+            .filter(|id| restart.survivors.contains(&halted.firm(*id).name));
+        BTreeSet::from_iter(&restart.survivors).len() >= self.at_least
+            && (!self.are_needed || halted.cannot_do_without(&theirs.collect()))
+    }
+}
+
+/// A reader of the node's newest map, even beyond restarts that `known` was not given, if such `survivors` have sealed each.
+/// What it believes is as good as the word of those firms. That is no proof to keep or to pass on.
 pub(super) async fn on_survivors_word(
     node: &Client,
     known: Verifier,
-    firms: usize,
+    survivors: Survivors,
 ) -> Result<Follower, ClientError> {
     let follow = |verifier: &mut Verifier, change: &MapChange| {
-        let survivors = change.edit.restart().into_iter();
-        if BTreeSet::from_iter(survivors.flat_map(|it| &it.survivors)).len() < firms {
+        let halted = &verifier.newest().roster;
+        if !(change.edit.restart()).is_some_and(|it| survivors.admit(it, halted)) {
             return verifier.follow(change);
         }
         let given = verifier.newest().restarts.clone();

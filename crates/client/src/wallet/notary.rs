@@ -10,8 +10,8 @@ use tokio::sync::OnceCell;
 use trellis_ledger::trust::{FollowError, Follower};
 use trellis_ledger::{Genesis, Hash, Payment, Receipt, Verifier};
 
-use super::following::{more_than_may_lie, on_survivors_word, updated};
-use super::present_chain::check_chain;
+use super::following::{Survivors, more_than_may_lie, on_survivors_word, updated};
+use super::present_chain::{check_chain, is_kept};
 use super::word::{Asking, final_word};
 use super::{Attempt, Nodes, Outcome};
 use crate::{Client, ClientError};
@@ -188,9 +188,8 @@ impl Notary {
             first_output,
             ..
         } = receipt?;
-        let stands = age == Age::New
-            || is_witnessed
-            || self.known.lock().verifier.outlasts_restarts(&header);
+        let known = || self.known.lock().verifier.clone();
+        let stands = age == Age::New || is_witnessed || is_kept(node, &known(), &header).await;
         let proved = Outcome::Confirmed {
             ledger: header.sequence,
             first_output,
@@ -237,7 +236,11 @@ impl Notary {
         ledger: u64,
     ) -> Result<Receipt, ClientError> {
         let known = self.known.lock().verifier.clone();
-        let reader = on_survivors_word(node, known, self.enough_firms).await?;
+        let survivors = Survivors {
+            at_least: self.enough_firms,
+            are_needed: self.nodes.count() > 1,
+        };
+        let reader = on_survivors_word(node, known, survivors).await?;
         self.receipt_for(&reader, node, id, ledger).await
     }
 
