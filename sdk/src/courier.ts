@@ -6,7 +6,7 @@ import { type Answer, type ApiError, type Outcome, outcomeOf } from "./api.js";
 import { Hedging } from "./hedging.js";
 import { fateByInputs, forgotten } from "./lapse.js";
 import { type Node, type Nodes, Refusal, isForGood, sleep, unavailable } from "./nodes.js";
-import type { Notary, Tally } from "./notary.js";
+import { type Notary, type Tally, newTally } from "./notary.js";
 import { decodePayment, paymentId } from "./payment.js";
 
 /** How long a node holds its reply while a payment is pending. */
@@ -49,7 +49,7 @@ export class Courier {
         reject,
         refusals: new Map(),
         unknownAt: new Set(),
-        tally: { words: new Map(), mayBeGivenUp },
+        tally: newTally(mayBeGivenUp),
       });
       if (!this.#isSending) void this.#drain();
     });

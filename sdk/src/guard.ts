@@ -92,17 +92,21 @@ export class Guard {
     const wasSpent = rejection?.reason === "spent_input" && rejection.input === coin.number;
     const replies = wasSpent ? [] : await this.#askOf(coin.number);
     const isSpent = wasSpent || replies.some(({ status }) => status === "spent");
-    if (isSpent && !(await this.#check({ isThorough: true })).isUnanimous) throw new JournalBehind([]);
-    if (isSpent || !replies.some((it) => isUnspentAs(it, this.owner, this.asset, coin.amount)))
-      await this.disown([coin]);
+    if (!isSpent && replies.some((it) => isUnspentAs(it, this.owner, this.asset, coin.amount))) return;
+    // If it is not spent, a node made it up or a restart gave it up. Either way it has guarded nothing.
+    const { isUnanimous } = await this.#check({ isThorough: true });
+    if (isSpent && !isUnanimous) throw new JournalBehind([]);
+    await this.disown([coin]);
   }
 
-  /** What several nodes say of an output. */
+  /** What several nodes say of an output. A failure is recorded on the strength of it, so it waits for as many witnesses. */
   async #askOf(number: number): Promise<OutputReply[]> {
     const { nodes, notary } = this.network;
     const read = (node: Node) => notary.chain.admit(node).then(() => node.get<OutputReply>(`/v1/outputs/${number}`));
-    const replies = await nodes.askAll(notary.witnesses, read);
-    return replies.length > 0 ? replies : [await nodes.ask(read)];
+    for (; ; await sleep(POLL_MS)) {
+      const replies = await nodes.askAll(notary.witnesses, read);
+      if (replies.length >= notary.witnesses || replies.some(({ status }) => status === "spent")) return replies;
+    }
   }
 
   /** A node has made up one of these, or offered one that was spent already. */

@@ -80,12 +80,23 @@ export class History {
   ) {}
 
   /** Reads back to the ledger up to which the journal was last checked, so a stranger's dust is not read again and again. */
-  async examine({ isThorough, closedAfterMs, oldestOf, batons = {} }: Also): Promise<Findings> {
+  async examine(also: Also): Promise<Findings> {
+    const { chain } = this.network.notary;
+    for (;;) {
+      const crossings = await chain.crossings();
+      this.standing.cross(crossings);
+      const found = await this.#examineOnce(also);
+      // A node may have shown a restart meanwhile, and then the reading did not go back far enough.
+      if (`${await chain.crossings()}` === `${crossings}`) return found;
+    }
+  }
+
+  async #examineOnce({ isThorough, closedAfterMs, oldestOf, batons = {} }: Also): Promise<Findings> {
     const { nodes, notary } = this.network;
-    this.standing.cross(await notary.chain.crossings());
     const [base, since] = [`/v1/addresses/${this.owner}`, isThorough ? this.standing.witnessed : this.standing.checked];
     const read = async (node: Node) => {
       await notary.chain.admit(node);
+      if (isThorough) await notary.chain.noteRestartsAt(node);
       if (closedAfterMs) {
         check((await node.get<Tip>("/v1/network")).close_time_ms > closedAfterMs, "unavailable", "it lags");
       }

@@ -8,16 +8,15 @@ import { type Genesis, decodeGenesis, firstRulebook } from "./genesis.js";
 import { fateByInputs, forgotten } from "./lapse.js";
 import { updateMap } from "./maps.js";
 import { type Node, Nodes, sleep } from "./nodes.js";
-import { Notary, type Tally } from "./notary.js";
+import { Notary, newTally } from "./notary.js";
 import { Origins } from "./origins.js";
 import { type Payment, encodePayment } from "./payment.js";
 import { type MapStore, type Proved, type Receipt, type SealedMap, type SealedRulebook, Verifier } from "./receipt.js";
 import type { Rulebook } from "./rulebook.js";
+import { STALE_MS, seemsStalled } from "./staleness.js";
 import type { Restart } from "./trust.js";
 
 const POLL_MS = 250;
-/** Even an idle network closes a ledger every 8 s. A node whose last one is older than this may be stalled. */
-const STALE_MS = 10_000;
 /** While nothing arrives, `incoming` makes sure this often that its node is not stalled. */
 const DOUBT_MS = 5_000;
 
@@ -135,8 +134,8 @@ export class Network {
     );
   }
 
-  #stalledSince({ close_time_ms }: { close_time_ms: number }): number | undefined {
-    return Date.now() - close_time_ms > this.#leadMs + STALE_MS ? close_time_ms : undefined;
+  #stalledSince(latest: { close_time_ms: number }): number | undefined {
+    return seemsStalled(latest, this.#leadMs) ? latest.close_time_ms : undefined;
   }
 
   /**
@@ -147,7 +146,7 @@ export class Network {
     const tip = await node.get<Tip>("/v1/network");
     check(Number.isSafeInteger(tip.close_time_ms), "unproved", "its time is no number");
     const isBy = (ms: number) => tip.close_time_ms <= ms + this.genesis.charter.max_lifetime_ms / 4;
-    const isCredible = isBy(Date.now()) || isBy((await this.#rulebookAt(node)).header.close_time_ms);
+    const isCredible = isBy(Date.now()) || isBy(await this.notary.provedTimeMs(node));
     check(isCredible, "unproved", "its time is ahead of this machine's clock, and no seals prove it");
     return tip;
   }
@@ -264,7 +263,7 @@ export class Network {
 
   /** The fate of a payment that someone else may or may not send. */
   async watch(id: Hex, payment: Payment, mayBeGivenUp = false): Promise<Outcome> {
-    const [forgottenAt, tally]: [Set<string>, Tally] = [new Set(), { words: new Map(), mayBeGivenUp }];
+    const [forgottenAt, tally] = [new Set<string>(), newTally(mayBeGivenUp)];
     const look = async (node: Node): Promise<Outcome | undefined> => {
       const fate = await fateByInputs(node, payment);
       const answer = await node.get<Answer>(`/v1/payments/${id}`);

@@ -3,7 +3,7 @@
 // Someone who believes a false `rejected` pays again, and someone who believes a false `confirmed` never pays. A receipt
 // proves a confirmation. Nothing proves a failure, so that takes witnesses: more nodes than firms may lie.
 
-import type { Outcome } from "./api.js";
+import type { Outcome, Tip } from "./api.js";
 import type { Hex } from "./codec.js";
 import { confirmationsIn } from "./confirmations.js";
 import { UnknownRestart, check } from "./error.js";
@@ -12,7 +12,9 @@ import { onSurvivorsWord, updateMap } from "./maps.js";
 import { type Node, type Nodes, Refusal } from "./nodes.js";
 import type { Payment } from "./payment.js";
 import { PresentChain } from "./present-chain.js";
-import { type Header, type Receipt, type Verifier, headerHash, paymentIn } from "./receipt.js";
+import { type Header, type Receipt, type SealedRulebook, type Verifier, headerHash, paymentIn } from "./receipt.js";
+import { seemsStalled } from "./staleness.js";
+import { mapHash } from "./trust.js";
 
 /** What the nodes have said of one payment. */
 export interface Tally {
@@ -20,6 +22,12 @@ export interface Tally {
   words: Map<string, Outcome>;
   /** A restart may have given it up. Its old receipt would still hold, so that takes witnesses too. */
   mayBeGivenUp: boolean;
+  /** By URL, the ledger at which each node first seemed stalled. */
+  stalledAt: Map<string, number>;
+}
+
+export function newTally(mayBeGivenUp: boolean): Tally {
+  return { words: new Map(), mayBeGivenUp, stalledAt: new Map() };
 }
 
 /** A receipt costs about as much as this many payments in a ledger's list. */
@@ -59,14 +67,17 @@ export class Notary {
     private readonly verifier: Verifier,
   ) {
     this.network = networkOf(genesis);
-    this.chain = new PresentChain(nodes, verifier);
     this.#enoughFirms = Math.max(1, genesis.charter.safety_margin) + 1;
+    this.chain = new PresentChain(nodes, verifier, this.#enoughFirms);
     this.witnesses = Math.min(this.#enoughFirms, nodes.round().length);
   }
 
-  /** The restarts that it has seen take effect, by the maps that they halted. */
+  /**
+   * The restarts that it has seen take effect, by the maps that they halted. If the network has returned to one of those maps,
+   * another restart of it may be yet to come.
+   */
   get crossed(): Hex[] {
-    return [...this.verifier.crossed()];
+    return [...this.verifier.crossed()].filter((map) => map !== mapHash(this.verifier.map));
   }
 
   hasRestartsBeyond(crossed: Hex[]): boolean {
@@ -74,13 +85,15 @@ export class Notary {
   }
 
   /** Takes a node's word for the fate of payment `id`. Throws unless a receipt or enough nodes bear it out. */
-  async weigh({ words, mayBeGivenUp }: Tally, node: Node, id: Hex, word: Outcome): Promise<Outcome> {
+  async weigh({ words, mayBeGivenUp, stalledAt }: Tally, node: Node, id: Hex, word: Outcome): Promise<Outcome> {
     await this.chain.admit(node);
     // If it has said so before, the other nodes have had their turns in between.
     const insists = words.has(node.url) && areAlike(word, words.get(node.url)!);
     words.set(node.url, word);
     const agreeing = () => [...words.values()].filter((other) => areAlike(word, other)).length;
     const isWitnessed = agreeing() >= this.witnesses;
+    const isInDoubt = mayBeGivenUp && this.chain.awaitsARestart;
+    if (isWitnessed && (isInDoubt || word.status !== "confirmed")) await checkLive(stalledAt, node);
     // An only node is its own witness just where no honest node could give a proof.
     if (isWitnessed && (word.status !== "confirmed" || agreeing() > 1)) return word;
     if (word.status !== "confirmed") throw unwitnessed(word);
@@ -92,6 +105,20 @@ export class Notary {
     });
     if (mayBeGivenUp && !isWitnessed && !(await this.chain.hasKept(node, header))) throw unwitnessed(word);
     return { status: "confirmed", ledger: header.sequence, first_output };
+  }
+
+  /** The newest close time that the node can prove, by the seals of a quorum or else of a restart's survivors. */
+  async provedTimeMs(node: Node): Promise<number> {
+    const reader = await updateMap(node, this.verifier).then(
+      () => this.verifier,
+      (doubt) =>
+        doubt instanceof UnknownRestart
+          ? onSurvivorsWord(node, this.verifier, this.#enoughFirms, false)
+          : Promise.reject(doubt),
+    );
+    const { sealed } = await node.get<{ sealed: SealedRulebook }>(`/v1/rulebook?firm=${reader.map.firms[0]!.name}`);
+    reader.verifyRulebook(sealed);
+    return sealed.header.close_time_ms;
   }
 
   /** One for the payment `id` that a quorum has sealed, or else a restart's survivors. */
@@ -154,6 +181,16 @@ export class Notary {
     check(proved.id === id, "unproved", "its receipt is for another payment");
     return { receipt, payment: proved.payment };
   }
+}
+
+/**
+ * Stalled nodes may be those that a restart has left out, so the last witness must be one that closes ledgers. If this
+ * machine's clock is fast, its next ledger shows that.
+ */
+async function checkLive(stalledAt: Tally["stalledAt"], node: Node): Promise<void> {
+  const tip = await node.get<Tip>("/v1/network");
+  if (!stalledAt.has(node.url)) stalledAt.set(node.url, tip.as_of);
+  check(!seemsStalled(tip) || tip.as_of > stalledAt.get(node.url)!, "unavailable", "it is stalled");
 }
 
 function unwitnessed({ status }: Outcome): Refusal {

@@ -2,34 +2,64 @@
 //
 // The latter are honest, and have seals for all that they say. But they speak of a chain that was given up.
 
+import type { Tip } from "./api.js";
 import type { Hex } from "./codec.js";
 import { check } from "./error.js";
-import { follow, updateMap } from "./maps.js";
+import { type Crossing, follow, restartsAt, updateMap } from "./maps.js";
 import { type Node, type Nodes, Refusal } from "./nodes.js";
 import { type Header, type Verifier, headerHash } from "./receipt.js";
+import { seemsStalled } from "./staleness.js";
 
 /** The longest run of headers that is read to tie a ledger to a restart. */
 const MAX_LINKS = 100_000;
 const PAGE = 1_000;
 
 export class PresentChain {
-  #sought?: Promise<unknown>;
+  #hasSought = false;
+  #seeking: Promise<unknown> | undefined;
   /** By URL, how many of the restarts each node is known to have gone through. */
   readonly #passed = new Map<string, number>();
+  /** The restarts that nodes have shown with their survivors' seals. They only make the wallet read more history. */
+  readonly #shown = new Map<string, Crossing>();
+  /** By URL, the map that each node had in force when it was last asked for them. */
+  readonly #shownUpTo = new Map<string, Hex>();
 
   constructor(
     private readonly nodes: Nodes,
     private readonly verifier: Verifier,
+    /** So many firms include an honest one. */
+    private readonly enoughFirms: number,
   ) {}
 
-  /** As `Verifier.crossings`. The first call looks for them at all the nodes. */
-  async crossings(): Promise<Map<Hex, number>> {
+  /** Whether it was given a restart that no node has shown. That may be void, or yet to come, or its survivors out of reach. */
+  get awaitsARestart(): boolean {
+    return Boolean(this.verifier.anewForARestart());
+  }
+
+  /** The restarts that are known to have taken effect, whether it was given them or a node has shown them. */
+  async crossings(): Promise<Crossing[]> {
+    if (!this.#hasSought) await this.#seek();
+    return [...this.verifier.crossings(), ...this.#shown.values()];
+  }
+
+  /** Looks for its restarts at all the nodes. */
+  async #seek(): Promise<void> {
     const seek = async (node: Node) => {
       await updateMap(node, this.verifier);
-      check(!this.verifier.anewForARestart(), "unavailable", "it does not show every restart");
+      check(!this.awaitsARestart, "unavailable", "it does not show every restart");
     };
-    if (this.verifier.anewForARestart()) await (this.#sought ??= this.nodes.askAll(1, seek));
-    return this.verifier.crossings();
+    if (this.awaitsARestart) {
+      await (this.#seeking ??= this.nodes.askAll(1, seek).finally(() => (this.#seeking = undefined)));
+    }
+    this.#hasSought = true;
+  }
+
+  /** Learns of the restarts on the node's chain, even of those that it was not given. */
+  async noteRestartsAt(node: Node): Promise<void> {
+    const { hash } = await node.get<{ hash: Hex }>("/v1/trust/map");
+    if (this.#shownUpTo.get(node.url) === hash) return;
+    for (const it of await restartsAt(node, this.verifier.anew(), this.enoughFirms)) this.#shown.set(`${it}`, it);
+    this.#shownUpTo.set(node.url, hash);
   }
 
   /**
@@ -39,7 +69,7 @@ export class PresentChain {
   async hasKept(node: Node, header: Header): Promise<boolean> {
     const anchor = this.verifier.maps.find((it) => it.header.sequence >= header.sequence)?.header;
     if (!anchor) return this.verifier.outlastsRestarts(header);
-    if (this.verifier.anewForARestart() || anchor.sequence - header.sequence > MAX_LINKS) return false;
+    if (this.awaitsARestart || anchor.sequence - header.sequence > MAX_LINKS) return false;
     let [sequence, hash] = [header.sequence, headerHash(header)];
     while (sequence < anchor.sequence) {
       const path = `/v1/ledgers?from=${sequence + 1}&limit=${PAGE}`;
@@ -57,7 +87,10 @@ export class PresentChain {
   async admit(node: Node): Promise<void> {
     const passed = this.#passed.get(node.url) ?? 0;
     if (passed === this.verifier.restarts.length) return;
-    const crossed = [...(await this.crossings()).keys()];
+    // A node that was left out is mostly stalled, so that is a reason to look again.
+    const isSuspect = async () => this.awaitsARestart && seemsStalled(await node.get<Tip>("/v1/network"));
+    if (!this.#hasSought || (await isSuspect())) await this.#seek();
+    const crossed = [...this.verifier.crossed()];
     if (passed >= crossed.length) return;
     const theirs = (await follow(node, this.verifier.anew())).crossed();
     if (!crossed.every((map) => theirs.has(map))) {

@@ -1,7 +1,7 @@
 // What a journal keeps besides its payments: how far it is known to agree with the ledger.
 
-import type { Hex } from "./codec.js";
 import type { Journal } from "./journal.js";
+import type { Crossing } from "./maps.js";
 
 /** No record of a payment has a name without a slash. */
 const NAME = "standing";
@@ -27,8 +27,8 @@ export class Standing {
     public hasGap: boolean,
     /** By asset. */
     readonly batons: Record<number, Baton>,
-    /** The restarts after which these ledgers are counted, by the maps that they halted. */
-    private readonly crossed: Hex[],
+    /** The restarts after which these ledgers are counted, each a `Crossing` as text. */
+    private readonly crossed: string[],
   ) {}
 
   static async load(journal: Journal): Promise<Standing> {
@@ -43,10 +43,11 @@ export class Standing {
   }
 
   /** A restart can give ledgers up, and use their numbers again. So all from each new one on must be read anew. */
-  cross(crossings: Map<Hex, number>): void {
+  cross(crossings: Crossing[]): void {
     for (const [halted, enacted] of crossings) {
-      if (this.crossed.includes(halted)) continue;
-      this.crossed.push(halted);
+      const name = `${halted}/${enacted}`;
+      if (this.crossed.includes(name)) continue;
+      this.crossed.push(name);
       const shared = Math.max(1, enacted - RESTART_LEDGERS);
       this.checked = Math.min(this.checked, shared);
       this.witnessed = Math.min(this.witnessed, shared);

@@ -5,9 +5,12 @@ use std::collections::BTreeSet;
 use trellis_ledger::trust::{
     FollowError, Follower, MapChange, Restart, Restarts, Roster, SignedEdit,
 };
-use trellis_ledger::{Genesis, Verifier};
+use trellis_ledger::{Genesis, Hash, Verifier};
 
 use crate::{Client, ClientError};
+
+/// A restart that has taken effect: the map that it halted, and the ledger that enacted it.
+pub(super) type Crossing = (Hash, u64);
 
 pub(super) async fn updated(node: &Client, known: &Verifier) -> Result<Verifier, ClientError> {
     if let Some(anew) = known.anew_for_a_restart()
@@ -41,18 +44,10 @@ impl Survivors {
         BTreeSet::from_iter(&restart.survivors).len() >= self.at_least
             && (!self.are_needed || halted.cannot_do_without(&theirs.collect()))
     }
-}
 
-/// A reader of the node's newest map, even beyond restarts that `known` was not given, if such `survivors` have sealed each.
-/// What it believes is as good as the word of those firms. That is no proof to keep or to pass on.
-pub(super) async fn on_survivors_word(
-    node: &Client,
-    known: Verifier,
-    survivors: Survivors,
-) -> Result<Follower, ClientError> {
-    let follow = |verifier: &mut Verifier, change: &MapChange| {
+    fn follow(self, verifier: &mut Verifier, change: &MapChange) -> Result<(), FollowError> {
         let halted = &verifier.newest().roster;
-        if !(change.edit.restart()).is_some_and(|it| survivors.admit(it, halted)) {
+        if !(change.edit.restart()).is_some_and(|it| self.admit(it, halted)) {
             return verifier.follow(change);
         }
         let given = verifier.newest().restarts.clone();
@@ -64,14 +59,42 @@ pub(super) async fn on_survivors_word(
         willing.follow(change)?;
         *verifier = willing.with_restarts(given);
         Ok(())
-    };
+    }
+}
+
+/// A reader of the node's newest map, even beyond restarts that `known` was not given, if such `survivors` have sealed each.
+/// What it believes is as good as the word of those firms. That is no proof to keep or to pass on.
+pub(super) async fn on_survivors_word(
+    node: &Client,
+    known: Verifier,
+    survivors: Survivors,
+) -> Result<Follower, ClientError> {
+    let follow = |verifier: &mut Verifier, change: &MapChange| survivors.follow(verifier, change);
     Ok(followed(node, known, follow).await?.newest().clone())
+}
+
+/// The restarts on the node's chain, as far as `reader` can follow it on the word of such `survivors`.
+pub(super) async fn restarts_at(
+    node: &Client,
+    reader: Verifier,
+    survivors: Survivors,
+) -> Result<BTreeSet<Crossing>, ClientError> {
+    let mut shown = BTreeSet::new();
+    let follow = |verifier: &mut Verifier, change: &MapChange| {
+        survivors.follow(verifier, change)?;
+        shown.extend((change.edit.restart()).map(|it| (it.map, change.header.sequence)));
+        Ok(())
+    };
+    match followed(node, reader, follow).await {
+        Ok(_) | Err(ClientError::MapChange(_)) => Ok(shown),
+        Err(error) => Err(error),
+    }
 }
 
 pub(super) async fn followed(
     node: &Client,
     mut verifier: Verifier,
-    follow: impl Fn(&mut Verifier, &MapChange) -> Result<(), FollowError>,
+    mut follow: impl FnMut(&mut Verifier, &MapChange) -> Result<(), FollowError>,
 ) -> Result<Verifier, ClientError> {
     loop {
         let changes = node.map_changes(verifier.newest().sequence).await?.changes;

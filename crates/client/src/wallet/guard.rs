@@ -147,7 +147,7 @@ impl Guard<'_> {
         let status = if outcome == (Outcome::Rejected { rejection }) {
             OutputStatus::Spent
         } else {
-            self.status_of(baton, account.asset).await?
+            self.status_of(baton, account.asset).await
         };
         let everywhere = Also {
             asks_all: true,
@@ -162,13 +162,19 @@ impl Guard<'_> {
             {
                 Ok(())
             }
-            // A node made it up, or offered one that was spent already.
-            _ => self.change(account.asset, |baton| baton.coin = None),
+            // A node offered one that was spent already.
+            OutputStatus::Spent => self.change(account.asset, |baton| baton.coin = None),
+            // A node made it up, or a restart gave it up. Either way it has guarded nothing.
+            _ => {
+                self.check(account, thorough()).await?;
+                self.change(account.asset, |baton| baton.coin = None)
+            }
         }
     }
 
-    /// Of what several nodes say, that which least lets the wallet go on.
-    async fn status_of(&self, baton: Coin, asset: AssetId) -> Result<OutputStatus, WalletError> {
+    /// Of what several nodes say, that which least lets the wallet go on. A failure is recorded on the strength of it, so it
+    /// waits for as many witnesses as the failure did.
+    async fn status_of(&self, baton: Coin, asset: AssetId) -> OutputStatus {
         let History {
             nodes,
             notary,
@@ -179,15 +185,22 @@ impl Guard<'_> {
             notary.admit(&node).await?;
             Ok(node.output(baton.number).await?.status)
         };
-        let all = nodes.ask_all(read, |all| all.len() >= notary.witnesses());
+        let are_enough = |all: &[OutputStatus]| {
+            all.len() >= notary.witnesses() || all.contains(&OutputStatus::Spent)
+        };
         let weight = |status: &OutputStatus| match status {
             OutputStatus::Spent => 2,
             OutputStatus::Unspent { output } if baton.is(output, owner, asset) => 1,
             _ => 0,
         };
-        match all.await.into_iter().max_by_key(weight) {
-            Some(status) => Ok(status),
-            None => Ok(nodes.ask(read).await?),
+        loop {
+            let all = nodes.ask_all(read, are_enough).await;
+            if are_enough(&all)
+                && let Some(status) = all.into_iter().max_by_key(weight)
+            {
+                return status;
+            }
+            sleep(POLL).await;
         }
     }
 

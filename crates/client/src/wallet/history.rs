@@ -99,8 +99,18 @@ pub(super) struct History<'a> {
 impl History<'_> {
     /// Reads back to the ledger up to which the journal was last checked, so a stranger's dust is not read again and again.
     pub async fn examine(&self, also: Also) -> Result<Findings, WalletError> {
-        let crossings = self.notary.crossings().await;
-        self.journal.change_standing(|it| it.cross(crossings))?;
+        loop {
+            let crossings = self.notary.crossings().await;
+            self.journal.change_standing(|it| it.cross(&crossings))?;
+            let found = self.examine_once(also).await?;
+            // A node may have shown a restart meanwhile, and then the reading did not go back far enough.
+            if self.notary.crossings().await == crossings {
+                return Ok(found);
+            }
+        }
+    }
+
+    async fn examine_once(&self, also: Also) -> Result<Findings, WalletError> {
         let standing = self.journal.standing();
         let since = (standing.witnessed.filter(|_| also.is_thorough)).unwrap_or(standing.checked);
         let (mut all, enough) = (Vec::new(), self.notary.witnesses());
@@ -170,6 +180,9 @@ impl History<'_> {
 
     async fn examine_at(&self, node: &Client, since: u64, also: Also) -> Reading {
         self.notary.admit(node).await?;
+        if also.is_thorough {
+            self.notary.note_restarts_at(node).await?;
+        }
         if let Some(ms) = also.closed_after_ms
             && node.network().await?.close_time_ms <= ms
         {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use trellis_ledger::{AssetId, Hash, Payment, PublicKey, encode};
 
 use super::baton::Baton;
+use super::following::Crossing;
 use super::purse::Coin;
 use super::used_keys::UsedKeys;
 use super::{Order, Outcome, WalletError};
@@ -57,16 +58,16 @@ pub(super) struct Standing {
     #[serde(default)]
     pub has_gap: bool,
     pub batons: BTreeMap<AssetId, Baton>,
-    /// The restarts after which these ledgers are counted, by the maps that they halted.
+    /// The restarts after which these ledgers are counted.
     #[serde(default)]
-    crossed: BTreeSet<Hash>,
+    crossings: BTreeSet<Crossing>,
 }
 
 impl Standing {
     /// A restart can give ledgers up, and use their numbers again. So all from each new one on must be read anew.
-    pub fn cross(&mut self, crossings: BTreeMap<Hash, u64>) {
-        for (halted, enacted) in crossings {
-            if self.crossed.insert(halted) {
+    pub fn cross(&mut self, crossings: &BTreeSet<Crossing>) {
+        for &(halted, enacted) in crossings {
+            if self.crossings.insert((halted, enacted)) {
                 let shared = enacted.saturating_sub(RESTART_LEDGERS).max(1);
                 self.checked = self.checked.min(shared);
                 self.witnessed = self.witnessed.map(|it| it.min(shared));

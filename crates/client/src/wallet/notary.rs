@@ -6,14 +6,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::time::Instant;
 use trellis_ledger::trust::{FollowError, Follower};
 use trellis_ledger::{Genesis, Hash, Payment, Receipt, Verifier};
 
-use super::following::{Survivors, more_than_may_lie, on_survivors_word, updated};
+use super::following::{
+    Crossing, Survivors, more_than_may_lie, on_survivors_word, restarts_at, updated,
+};
 use super::present_chain::{check_chain, is_kept};
+use super::staleness::stalled_since;
 use super::word::{Asking, final_word};
 use super::{Attempt, Nodes, Outcome};
+use crate::api::ErrorCode;
 use crate::{Client, ClientError};
 
 /// Gets final answers that no single one of several nodes can make up.
@@ -23,7 +27,8 @@ pub struct Notary {
     /// So many firms include an honest one.
     enough_firms: usize,
     known: Mutex<Known>,
-    has_sought_restarts: OnceCell<()>,
+    /// When the last search for its restarts ended.
+    sought: tokio::sync::Mutex<Option<Instant>>,
 }
 
 struct Known {
@@ -32,6 +37,10 @@ struct Known {
     sealed: Option<(Hash, Hash)>,
     /// By URL, how many of the restarts each node is known to have gone through.
     restarts_passed: BTreeMap<String, usize>,
+    /// The restarts that nodes have shown with their survivors' seals. They only make the wallet read more history.
+    shown: BTreeSet<Crossing>,
+    /// By URL, the map that each node had in force when it was last asked for them.
+    shown_up_to: BTreeMap<String, Hash>,
 }
 
 /// When a payment was signed, compared with the restarts that the wallet has been given.
@@ -50,6 +59,8 @@ struct Tally {
     insistent: BTreeSet<String>,
     /// Why one of them will never settle it.
     obstacle: Option<ClientError>,
+    /// By URL, the ledger at which each node first seemed stalled.
+    stalled_at: BTreeMap<String, u64>,
 }
 
 impl Notary {
@@ -63,8 +74,10 @@ impl Notary {
                 verifier: verifier.for_any_quorum(),
                 sealed: None,
                 restarts_passed: BTreeMap::new(),
+                shown: BTreeSet::new(),
+                shown_up_to: BTreeMap::new(),
             }),
-            has_sought_restarts: OnceCell::new(),
+            sought: Default::default(),
             nodes,
         }
     }
@@ -78,25 +91,64 @@ impl Notary {
         self.settle(payment, Attempt::asking, age).await
     }
 
-    /// The restarts that it has seen take effect, by the maps that they halted.
+    /// The restarts that it has seen take effect, by the maps that they halted. If the network has returned to one of those
+    /// maps, another restart of it may be yet to come.
     pub(super) fn crossed(&self) -> BTreeSet<Hash> {
-        self.known.lock().verifier.crossed()
+        let verifier = &self.known.lock().verifier;
+        let mut crossed = verifier.crossed();
+        crossed.remove(&verifier.newest().roster.hash());
+        crossed
     }
 
-    /// The same, each with its ledger. The first call looks for them at all the nodes.
-    pub(super) async fn crossings(&self) -> BTreeMap<Hash, u64> {
-        let seek = || async {
+    /// The restarts that are known to have taken effect, whether it was given them or a node has shown them.
+    pub(super) async fn crossings(&self) -> BTreeSet<Crossing> {
+        self.seek_restarts(None).await;
+        let known = self.known.lock();
+        let given = known.verifier.crossings().into_iter();
+        given.chain(known.shown.iter().copied()).collect()
+    }
+
+    /// Looks for its restarts at all the nodes, unless a search has ended `since` then, or ever.
+    async fn seek_restarts(&self, since: Option<Instant>) {
+        let mut sought = self.sought.lock().await;
+        if *sought <= since {
             let known = self.known.lock().verifier.clone();
             let further = self.nodes.across_restarts(known).await;
             self.known.lock().update(further);
-        };
-        self.has_sought_restarts.get_or_init(seek).await;
-        self.known.lock().verifier.crossings()
+            *sought = Some(Instant::now());
+        }
     }
 
-    /// A node that a restart has left out is no witness of anything.
+    /// Whether it was given a restart that no node has shown. That may be void, or yet to come, or its survivors out of reach.
+    fn awaits_a_restart(&self) -> bool {
+        self.known.lock().verifier.anew_for_a_restart().is_some()
+    }
+
+    /// Learns of the restarts on the node's chain, even of those that it was not given.
+    pub(super) async fn note_restarts_at(&self, node: &Client) -> Result<(), ClientError> {
+        let map = node.trust_map().await?.hash;
+        if self.known.lock().shown_up_to.get(node.url()) == Some(&map) {
+            return Ok(());
+        }
+        let reader = self.known.lock().verifier.anew();
+        let survivors = Survivors {
+            at_least: self.enough_firms,
+            are_needed: false,
+        };
+        let shown = restarts_at(node, reader, survivors).await?;
+        let mut known = self.known.lock();
+        known.shown.extend(shown);
+        known.shown_up_to.insert(node.url().into(), map);
+        Ok(())
+    }
+
+    /// A node that a restart has left out is no witness of anything. Mostly it is stalled, so that is a reason to look again.
     pub(super) async fn admit(&self, node: &Client) -> Result<(), ClientError> {
-        let crossed = self.crossings().await.len();
+        let began = Instant::now();
+        let is_suspect =
+            self.awaits_a_restart() && stalled_since(node.network().await?.close_time_ms).is_some();
+        self.seek_restarts(is_suspect.then_some(began)).await;
+        let crossed = self.known.lock().verifier.crossed().len();
         let passed = self.known.lock().restarts_passed.get(node.url()).copied();
         if passed.unwrap_or(0) < crossed {
             let known = self.known.lock().verifier.clone();
@@ -166,6 +218,10 @@ impl Notary {
     ) -> Result<Outcome, ClientError> {
         let agreeing = tally.lock().agreeing(word);
         let is_witnessed = agreeing >= self.witnesses();
+        let is_in_doubt = age == Age::MayBeGivenUp && self.awaits_a_restart();
+        if is_witnessed && (is_in_doubt || !word.is_confirmed()) {
+            check_live(tally, node).await?;
+        }
         let ledger = match word {
             // An only node is its own witness just where no honest node could give a proof.
             Outcome::Confirmed { ledger, .. } if !is_witnessed || agreeing == 1 => ledger,
@@ -270,6 +326,20 @@ impl Notary {
         }
         holds
     }
+}
+
+/// Stalled nodes may be those that a restart has left out, so the last witness must be one that closes ledgers. If this
+/// machine's clock is fast, its next ledger shows that.
+async fn check_live(tally: &Mutex<Tally>, node: &Client) -> Result<(), ClientError> {
+    let latest = node.network().await?;
+    let stalled_at = &mut tally.lock().stalled_at;
+    if stalled_since(latest.close_time_ms).is_none()
+        || latest.as_of > *stalled_at.entry(node.url().into()).or_insert(latest.as_of)
+    {
+        return Ok(());
+    }
+    let problem = format!("{} is stalled", node.url());
+    Err(ErrorCode::NotYet.because(problem).into())
 }
 
 fn unwitnessed(node: &Client) -> ClientError {
