@@ -10,6 +10,6 @@
 
 **The cost.** Payments that a `resume` had accepted since then need another.
 
-**What is left.** A wallet that was not given the restart does not read again.
+A wallet that was not given the restart did not read again, which was [bug 1364](bug-1364-a-wallet-without-the-restart-pays-again.md).
 
 **The test.** `tests/operating/a-wallet-goes-by-the-present-chain.test.js`, which failed before the fix.

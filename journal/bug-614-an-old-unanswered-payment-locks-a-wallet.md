@@ -12,5 +12,7 @@ after the expiry means `expired`. If all are spent, that key gets an error which
 
 **The test.** `tests/wallets/a_reservation_ends_with_its_payment.test.js`, which fails on release 0.2.0.
 
-**What has no fix.** A new journal needs one `resume` if its key may be older than all that its nodes remember. Take a key that never paid, and one that paid away all it had in the forgotten time, lost its journal, and was funded again.
-Both have an empty journal, and the nodes say the same of both. The second must not pay its old orders again, so the first cannot pay unasked. `forgotten_history_stops_no_wallet.test.js` has the second.
+**What is left.** A new journal needs one `resume` if its key may be older than all that its nodes remember. Take a key that never paid, and one that paid away all it had in the forgotten time, lost its journal, and was funded again.
+Both have an empty journal, and the nodes say the same of both. The second must not pay its old orders again, so the first cannot pay unasked. `forgotten_history_stops_no_wallet.test.js` has the second, and a test of the first that is expected to fail.
+
+No change to the wallet alone can mend that. A change to nodes could: they could keep a filter of the keys that have ever spent, or search their archive. Neither has been tried.

@@ -4,11 +4,12 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Key, Network, Wallet } from "../../sdk/dist/src/index.js";
+import { knownBug } from "../known_bugs.js";
 import { memoryJournal, order } from "../wallets/users.js";
 import { Firms, allNeed, eventually } from "./firms.js";
 import { backUp } from "./going_back.js";
 
-test("after a restart that gave up ledgers", async (t) => {
+test("after a restart that gave up ledgers", { timeout: 600_000 }, async (t) => {
   const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]));
   const [key, journal] = [Key.generate(), memoryJournal()];
   const mapStore = { maps: [], load: async () => mapStore.maps, save: async (maps) => void (mapStore.maps = maps) };
@@ -61,7 +62,11 @@ test("after a restart that gave up ledgers", async (t) => {
     });
     const misled = await openSdk(restarts, [liar, it.url("b-1")], lostJournal, null);
     assert.notEqual((await misled.wallet.pay("rent", order(stall, 4_000n)).catch((error) => error)).status, "confirmed");
-    await t.test("even if the payment was still unanswered at the restart", async () => {
+    await knownBug(1361, t.test.bind(t))("nor is it taken for a receipt, if no survivor can be reached", async () => {
+      const { network } = await openSdk(restarts, [liar], memoryJournal(), null);
+      await assert.rejects(network.receipt(lost.id));
+    });
+    await t.test("nor does it confirm a payment that was still unanswered at the restart", async () => {
       delete lostJournal.records.get("order/rent").outcome;
       const { wallet } = await openSdk(restarts, [liar, it.url("b-1")], lostJournal, null);
       assert.notEqual((await wallet.pay("rent", order(stall, 4_000n)).catch((error) => error)).status, "confirmed");
@@ -75,7 +80,7 @@ test("after a restart that gave up ledgers", async (t) => {
   });
 });
 
-test("a wallet that has seen its plan become void takes no receipt from a later restart by the same survivors", async (t) => {
+test("a wallet that has seen its plan become void takes no receipt from a later restart by the same survivors", { timeout: 600_000 }, async (t) => {
   const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]));
   const connect = () => it.ok(`wallet --home own connect ${it.url("a-1")} --network ${it.network} --firm a`);
   await connect();

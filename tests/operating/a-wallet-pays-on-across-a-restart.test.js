@@ -44,6 +44,13 @@ test("a wallet that was not given a restart", { timeout: 600_000 }, async (t) =>
     });
   }
 
+  await t.test("the SDK pays with a slow clock, though it lacks the restart", async (t) => {
+    const [{ connect, pay }, { now }] = [wallets[0], Date];
+    t.mock.method(Date, "now", () => now() - 86_400_000);
+    await connect([it.url("a-1")]);
+    assert.equal(await pay("slowly"), "confirmed");
+  });
+
   await t.test("`trellis wallet` pays with a slow clock, whether or not it has the restart", async () => {
     const env = await slowClock(it, 86_400);
     for (const [home, payer] of Object.entries({ wallet: "treasury", [wallets.at(-1).home]: "ann" })) {
@@ -54,12 +61,12 @@ test("a wallet that was not given a restart", { timeout: 600_000 }, async (t) =>
 });
 
 test("survivors that the other firms could do without are no witnesses for a wallet that lacks their restart", { timeout: 600_000 }, async (t) => {
-  const it = await Firms.found(t, 42, allNeed(5, [..."abcdefg"]));
+  const it = await Firms.found(t, allNeed(5, [..."abcdefg"]));
   const [wallets, gone] = [[], [..."cdefg"]];
   for (const [, make] of KINDS) wallets.push(await make(t, it, ["a-1"]));
   const refusal = { code: "bad_request", retry: false, message: "not today" };
   for (const { connect, isSdk } of wallets) {
-    await connect([it.url("a-1"), await lyingNode({ ports: () => it.nextPort++ }, { api: it.url("a-1") }, () => {}, { forSdk: isSdk, refusal })]);
+    await connect([it.url("a-1"), await lyingNode(it, { api: it.url("a-1") }, () => {}, { forSdk: isSdk, refusal })]);
   }
   await it.kill(...gone.map((firm) => `${firm}-1`));
   await it.restart("restart.json", ["a", "b"], gone);

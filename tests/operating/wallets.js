@@ -1,5 +1,6 @@
 // The SDK's wallet and `trellis wallet` behind one face, on a network of `Firms`.
 
+import assert from "node:assert/strict";
 import { cpSync } from "node:fs";
 
 import { Key, Network, Wallet } from "../../sdk/dist/src/index.js";
@@ -13,8 +14,8 @@ function sdk(t, it, key = Key.generate(), journal = memoryJournal()) {
   return {
     address: key.address,
     isSdk: true,
-    async connect(nodes, restart) {
-      const restarts = restart && [JSON.parse(it.read("restart.json")).signed.edit.change.restart];
+    async connect(nodes, ...given) {
+      const restarts = given.map((words) => JSON.parse(it.read(words.split(" ")[0])).signed.edit.change.restart);
       const network = await Network.connect({ network: it.network, nodes, firm: "a", restarts });
       t.after(() => network.close());
       wallet = await Wallet.open(network, key, journal);
@@ -31,9 +32,11 @@ async function commandLine(_, it) {
   const face = (home) => ({
     address,
     home,
-    async connect(nodes, restart) {
-      if (restart) await it.ok(`recover install ${restart} ${home}`);
-      await it.ok(`wallet --home ${home} connect ${nodes.join(" ")} --network ${it.network} --firm a`);
+    async connect(nodes, ...given) {
+      for (const restart of given) await it.ok(`recover install ${restart} ${home}`);
+      const { code, all } = await it.run(`wallet --home ${home} connect ${nodes.join(" ")} --network ${it.network} --firm a`);
+      // Without a restart that the network has gone through, it saves the nodes but can prove no rulebook.
+      assert.ok(code === 0 || (given.length === 0 && /was restarted|has just changed/.test(all)), all);
     },
     async pay(invoice) {
       const { code, all } = await it.run(`wallet --home ${home} pay ann ${shop} 1 USD --idempotency-key ${invoice} --timeout 300`, 300_000);
@@ -47,7 +50,7 @@ async function commandLine(_, it) {
 
 /**
  * Each makes a wallet with 10 USD, whose `pay` sends a dollar to the shop and gives "confirmed" or what went wrong.
- * `connect` also installs a `restart`, given as to `recover install`.
+ * `connect` also installs restarts, each given as to `recover install`.
  */
 export const KINDS = Object.entries({ "the SDK": sdk, "`trellis wallet`": commandLine }).map(([kind, make]) => [
   kind,

@@ -1,5 +1,6 @@
 // The SDK's wallet and `trellis wallet` behind one face, for tests that copy journals and choose nodes.
 
+import assert from "node:assert/strict";
 import { cp, readdir } from "node:fs/promises";
 import { join } from "node:path";
 
@@ -14,13 +15,15 @@ export async function openWallet(site, network, key, journal, nodes) {
 
 /**
  * Each gives a wallet with 100 USD. Its `pay` sends a dollar, and gives a status or "behind". It asks the first node, which
- * tells `lie` and gives `answer` as a `lyingNode` does, and then as many `honest` ones as it is told.
+ * tells `lie` and gives `answer` as a `lyingNode` does, and then as many `honest` ones as it is told. Those drop each
+ * GET for whose path they `areDown`.
  */
 export function kindsOfWallet(site, network) {
   const [node, ...others] = network.nodes;
-  async function urlsFor(forSdk, lie, { answer, honest = 0 } = {}) {
+  async function urlsFor(forSdk, lie, { answer, honest = 0, areDown } = {}) {
     const first = lie || answer ? await lyingNode(site, node, lie ?? (() => {}), { forSdk, answer }) : node.api;
-    return [first, ...others.slice(0, honest).map(({ api }) => api)];
+    const urlOf = (other) => (areDown ? lyingNode(site, other, (path) => assert.ok(!areDown(path)), { forSdk }) : other.api);
+    return [first, ...(await Promise.all(others.slice(0, honest).map(urlOf)))];
   }
 
   async function sdk() {

@@ -7,6 +7,7 @@ import { after, describe, test } from "node:test";
 
 import { Key } from "../../sdk/dist/src/index.js";
 import { Site, eventually, startNetwork } from "../gateway/processes.js";
+import { knownBug } from "../known_bugs.js";
 import { commandLineWallet, fundedKey, holdings, order, sdkWallet } from "./users.js";
 
 const site = await Site.open();
@@ -74,7 +75,7 @@ async function forget(addresses) {
 
 const old = {};
 for (const [kind, start] of Object.entries(KINDS)) {
-  old[kind] = { idle: await start(), cleared: await start(), unused: await start(), emptied: await start(), twin: await start() };
+  old[kind] = { idle: await start(), cleared: await start(), unused: await start(), unusedToo: await start(), emptied: await start(), twin: await start() };
   for (const wallet of [old[kind].idle, old[kind].cleared]) assert.equal(await wallet.pay("january", [whole]), "confirmed");
   assert.equal(await old[kind].emptied.pay("january", [whole], 100), "confirmed");
   // This journal has been checked and has no baton, when a second one for its key pays.
@@ -119,6 +120,10 @@ describe("through a node that has forgotten old history", { concurrency: 4, time
 
     test(`a journal without a baton is stopped if its key may have paid in the time that is forgotten, in ${kind}`, async () => {
       assert.equal(await old[kind].twin.pay("january"), "behind");
+    });
+
+    knownBug(614, test)(`a new journal for old money that never paid needs no telling, in ${kind}`, async () => {
+      assert.equal(await old[kind].unusedToo.pay("january"), "confirmed");
     });
 
     test(`a new journal for old money needs no telling if another node has the history, in ${kind}`, async () => {

@@ -53,17 +53,20 @@ describe("a wallet whose first node lies", { concurrency: 4, timeout: 300_000 },
       assert.deepEqual([await cleared.pay("february"), await backup.pay("february"), await holdings(network, payee)], ["confirmed", "behind", "2.00 USD"]);
     });
 
-    test(`reports no failure of a key that a restored journal has paid, in ${kind}`, async () => {
-      const { wallet } = await start();
-      await wallet.pay("january");
-      const [backup, earlier] = [await wallet.copy(), new Map()];
-      await wallet.pay("february", (path, reply) => void (path.startsWith("/v1/addresses/") && earlier.set(path, reply)));
-      const lie = (path, reply) => void Object.assign(reply, earlier.get(path), { as_of: reply.as_of }, path.startsWith("/v1/outputs/") && { status: "not_yet" });
-      // It speaks after the honest node, so that its reason is the one that counts.
-      let tries = 0;
-      const answer = () => ({ status: ++tries > 1 ? "expired" : "pending" });
-      assert.equal(await backup.pay("february", lie, { answer, honest: 1 }), "behind");
-    });
+    for (let [when, outages] of [["", 0], [", though its honest node is down when asked for the baton", 1]]) {
+      test(`reports no failure of a key that a restored journal has paid${when}, in ${kind}`, async () => {
+        const { wallet } = await start();
+        await wallet.pay("january");
+        const [backup, earlier] = [await wallet.copy(), new Map()];
+        await wallet.pay("february", (path, reply) => void (path.startsWith("/v1/addresses/") && earlier.set(path, reply)));
+        const lie = (path, reply) => void Object.assign(reply, earlier.get(path), { as_of: reply.as_of }, path.startsWith("/v1/outputs/") && { status: "not_yet" });
+        // It speaks after the honest node, so that its reason is the one that counts.
+        let tries = 0;
+        const answer = () => ({ status: ++tries > 1 ? "expired" : "pending" });
+        const areDown = outages > 0 && ((path) => tries > 1 && path.startsWith("/v1/outputs/") && outages-- > 0);
+        assert.equal(await backup.pay("february", lie, { answer, honest: 1, areDown }), "behind");
+      });
+    }
 
     test(`is not stopped by a payment that the node makes up, in ${kind}`, async () => {
       const { wallet } = await start();
