@@ -75,9 +75,9 @@ async function forget(addresses) {
 
 const old = {};
 for (const [kind, start] of Object.entries(KINDS)) {
-  old[kind] = { idle: await start(), cleared: await start(), unused: await start(), unusedToo: await start(), emptied: await start(), twin: await start() };
+  old[kind] = { idle: await start(), cleared: await start(), unused: await start(), unusedToo: await start(), sweeper: await start(), emptied: await start(), twin: await start() };
   for (const wallet of [old[kind].idle, old[kind].cleared]) assert.equal(await wallet.pay("january", [whole]), "confirmed");
-  assert.equal(await old[kind].emptied.pay("january", [whole], 100), "confirmed");
+  for (const wallet of [old[kind].emptied, old[kind].sweeper]) assert.equal(await wallet.pay("january", [whole], 100), "confirmed");
   // This journal has been checked and has no baton, when a second one for its key pays.
   await old[kind].twin.resume();
   const putBack = await old[kind].twin.clear();
@@ -120,6 +120,13 @@ describe("through a node that has forgotten old history", { concurrency: 4, time
 
     test(`a journal without a baton is stopped if its key may have paid in the time that is forgotten, in ${kind}`, async () => {
       assert.equal(await old[kind].twin.pay("january"), "behind");
+    });
+
+    knownBug(1522, test)(`a whole journal pays on after a payment that left no change, in ${kind}`, async () => {
+      const { sweeper } = old[kind];
+      await network.issue(sweeper.address, "100", "USD");
+      await holdings(network, sweeper.address);
+      assert.equal(await sweeper.pay("february"), "confirmed");
     });
 
     knownBug(614, test)(`a new journal for old money that never paid needs no telling, in ${kind}`, async () => {
