@@ -10,10 +10,13 @@
 
 **What it costs.** The first start after the upgrade reads all events once.
 
-**Three more tables.** A profile that names details implies the table of those, unless they are noted as lost. A payment to somebody else implies the tokens' spending. On PostgreSQL, rules of compliance imply the audit log once a gateway has served.
+**Three more tables.** A profile that names details implies the table of those, unless they are noted as lost. A payment to somebody else implies the tokens' spending. On PostgreSQL, an order that a person has decided implies the audit log.
 
-The last sign is wrong for a database whose gateway has neither started nor taken a request since those rules came, as at an idle copy. Such books need `rebuild`, or one more start of 0.2.0.
+**What is open.** If no other row implies a table, as with partners' allowances, the books are the same as whole ones in which it is empty, and the gateway goes on. Loading it late fails with an error, so the operator learns of it.
 
-**What has no fix.** If no other row implies a table, as with partners' allowances, the books are the same as whole ones in which it is empty. Loading it late fails with an error, so the operator learns of it.
+| Way | What stands against it |
+| --- | --- |
+| Take a likely sign for a sure one | Tried for the audit log. It refused sound books ([bug 1378](bug-1378-sound-books-of-0-2-0-were-refused.md)), and was undone |
+| Wait for the operator's word | Not built. No sign tells a loaded backup from books that never moved, so every firm's books would stay shut at the upgrade until it gave that word |
 
-**The tests** are "a gateway that starts while a backup of a release without tallies is loaded…" and the next, in `tests/gateway/half_restored.test.js`.
+**The tests** are "a gateway that starts while a backup of a release without tallies is loaded…" and the next, in `tests/gateway/half_restored.test.js`. The one for what is open is there too, and is expected to fail.

@@ -5,6 +5,7 @@ import { execFile } from "node:child_process";
 import { copyFile, readFile, writeFile } from "node:fs/promises";
 import { after, before, describe, test } from "node:test";
 
+import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { Site, eventually, run, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 import { loseSpare, whileStopped } from "./setbacks.js";
@@ -23,6 +24,13 @@ const dump = ({ location }, ...options) => run("pg_dump", [...options, location]
 function holdBack(script, table) {
   const [rows] = script.match(new RegExp(`^COPY public\\.${table} [^]*?^\\\\\\.\n`, "m"));
   return [script.replace(rows, ""), rows];
+}
+
+/** Whether the gateway finds a table missing, and not that it becomes ready. */
+async function waitsAtItsStart(firm) {
+  const waits = async () => /whole books: the table/.test(await readFile(firm.gateways[0].log, "utf8"));
+  await eventually("it waits or is ready", async () => (await waits()) || (await firm.send("GET", "/ready")).status === 200);
+  return waits();
 }
 
 describe("half a database", { concurrency: 4 }, () => {
@@ -144,6 +152,26 @@ describe("half a database", { concurrency: 4 }, () => {
       await whileStopped(firm, change);
       await firm.ready();
     }
+  });
+
+  test("whole books without tallies open, though they have rules and an empty audit log (bug 1378)", { timeout: 600_000 }, async (t) => {
+    const annex = await Site.open();
+    t.after(() => annex.close());
+    const firm = new Firm(annex, network, "north", await startPostgres(annex, "books"), { compliance: 'approval_above = { USD = "50" }' });
+    await firm.setUp([]);
+    await firm.addCustomer("ann", {}, { USD: "2" });
+    await eventually("the cursor has moved", async () => (await firm.database.query("SELECT 1 FROM webhook_cursor WHERE ledger > 0")).length);
+    await whileStopped(firm, () => Promise.all([psql(firm.database, `${DROP_TALLIES}; TRUNCATE audit`), loseSpare(firm)]));
+    assert.equal(await waitsAtItsStart(firm), false);
+  });
+
+  knownBug(1123, test)("a gateway waits for a table of such a backup that no other implies", { timeout: 600_000 }, async (t) => {
+    const { firm, database, gateway, load } = await open(t, startPostgres);
+    await gateway.kill();
+    await load(DROP_TALLIES);
+    const [most] = holdBack(await schemaThenData(database), "audit");
+    await whileStopped(firm, () => load(most));
+    assert.equal(await waitsAtItsStart(firm), true);
   });
 
   test("autovacuum does not keep whole books from being checked (bug 872)", async (t) => {

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trellis_books::records::{Setting, SettingName};
+use trellis_books::records::{Review, Reviewed};
 use trellis_books::rows::{Customer, Event, Events, Head, Stage};
 use trellis_ledger::AssetId;
 
-use super::details::LOST_CUSTOMER;
+use super::details::{LOST_CUSTOMER, kept_of};
 use super::loading::read_head;
-use super::tables::{decode, next_page, setting};
+use super::tables::{decode, next_page};
 use crate::database::schema::lacks;
 use crate::database::{Cell, Result, Session};
 
@@ -65,8 +65,11 @@ pub async fn check(session: &mut Session) -> Result<()> {
     if !session.has_rows("personal_details").await? && names_details(session).await? {
         needed.push("personal_details");
     }
-    // This sign can mislead, so it is not used on an SQLite file, which nothing loads table by table.
-    if session.either(true, false) && has_served_under_rules(session).await? {
+    // Nothing loads an SQLite file table by table.
+    if session.either(true, false)
+        && !session.has_rows("audit").await?
+        && has_taken_a_decided_order(session).await?
+    {
         needed.push("audit");
     }
     for table in needed {
@@ -97,13 +100,23 @@ async fn names_details(session: &mut Session) -> Result<bool> {
     Ok(false)
 }
 
-/// A gateway with rules puts its start in the audit log, and only a gateway moves the cursor.
-async fn has_served_under_rules(session: &mut Session) -> Result<bool> {
-    let policy = setting(session, SettingName::Policy).await?;
-    Ok(
-        matches!(policy, Some(Setting::Policy(it)) if it.rules.is_some())
-            && session.has_rows("webhook_cursor WHERE ledger > 0").await?,
-    )
+/// Whether a person has decided an order whose request came to this database, and so to its audit log. Rules alone imply no
+/// entry: release 0.2.0 wrote none for the reload that brought them, nor at a copy that only read them in the ledger.
+async fn has_taken_a_decided_order(session: &mut Session) -> Result<bool> {
+    let request = |review: &Review| match (&review.of, &review.verdict) {
+        (Reviewed::Order { details, .. }, Some((verdict, _))) if verdict.by.is_some() => {
+            Some(*details)
+        }
+        _ => None,
+    };
+    let mut after = String::new();
+    while let Some(page) = next_page::<Review>(session, &mut after).await? {
+        let requests = page.iter().filter_map(request).collect();
+        if !kept_of(session, requests).await?.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Nearly every decision has an event, and so those tell of the tables that nothing else implies. This reads them all.
