@@ -14,7 +14,7 @@
 | A tag on each balance | The next payment would tag the forged amount, unless each read checked it. And an old row could be put back |
 | A sum with secret weights | Whoever watches it change learns the weights. It needs the same mask, and is no simpler |
 
-Books of 0.2.0 get their checksum when a gateway starts. A forger could delete it to get a new one. So the spare copy notes when the first was made, and books from over a day later get none, and fail reconciliation.
+Books of 0.2.0 get their checksum at the next start or save. A forger could delete it to get a new one. So the spare copy notes when the first was made, and one that was begun over a day later fails reconciliation.
 
 **What is left.** A forgery from before the first checksum, and a deleted checksum where the note is less than a day old or is not at hand. `trellis audit --view-key` finds those.
 

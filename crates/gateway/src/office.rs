@@ -29,7 +29,7 @@ use crate::model::{AuditCheck, Balance, Day, Difference, Positions, Reconciliati
 const ACTIVE_CUSTOMERS: usize = 2_000;
 /// With more addresses than this, reading every balance is too slow for a page.
 const SMALL_BOOKS: u64 = 100_000;
-const FORGED: &str = "the balances do not match their checksum, so they were changed in the database; stop the gateways, and run `trellis gateway rebuild` or restore a backup";
+const FORGED: &str = "the balances do not match their checksum, so they were changed in the database, or by an older release over a day after the upgrade; stop the gateways, and run `trellis gateway rebuild` or restore a backup";
 const CUSTOMERS_IN_A_PAGE: usize = 1_000;
 const PAGES_AT_ONCE: usize = 8;
 /// Of each page.

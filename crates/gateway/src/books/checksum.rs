@@ -15,20 +15,48 @@ use crate::keys::Keys;
 
 pub struct Checksum<'a>(pub &'a Keys);
 
+#[derive(Default)]
+pub struct Sum {
+    pub value: u128,
+    /// The close time of the books whose balances it first took for right, or 0 if they had none. The mask covers it.
+    pub since_ms: u64,
+}
+
 impl Checksum<'_> {
     /// `None` if the books were last saved without one, as an older release does.
-    pub async fn read(&self, session: &mut Session, head: &Head) -> Result<Option<u128>> {
+    pub async fn read(&self, session: &mut Session, head: &Head) -> Result<Option<Sum>> {
         let sql = "SELECT masked FROM balance_checksum WHERE id = 0 AND ledger = $1";
         let row: Option<(String,)> = session.first(sql, vec![head.last.sequence.into()]).await?;
-        Ok(row.map(|(it,)| it.parse().unwrap_or(0_u128).wrapping_sub(self.mask(head))))
+        Ok(row.map(|(text,)| {
+            let (masked, since_ms) = text.split_once(' ').unwrap_or_default();
+            let since_ms = since_ms.parse().unwrap_or(0);
+            let value = (masked.parse().unwrap_or(0_u128)).wrapping_sub(self.mask(head, since_ms));
+            Sum { value, since_ms }
+        }))
     }
 
-    pub async fn write(&self, session: &mut Session, head: &Head, sum: u128) -> Result<()> {
+    pub async fn write(&self, session: &mut Session, head: &Head, sum: Sum) -> Result<()> {
         let sql = "INSERT INTO balance_checksum VALUES (0, $1, $2) ON CONFLICT (id) DO UPDATE SET ledger = $1, masked = $2";
-        let masked = sum.wrapping_add(self.mask(head)).to_string();
+        let masked = sum.value.wrapping_add(self.mask(head, sum.since_ms));
+        let text = format!("{masked} {}", sum.since_ms);
         session
-            .execute(sql, vec![head.last.sequence.into(), masked.as_str().into()])
+            .execute(sql, vec![head.last.sequence.into(), text.as_str().into()])
             .await
+    }
+
+    /// For books that lack one, it takes their balances for right. Reconciliation judges whether they could lack one by then.
+    pub async fn read_or_begin(&self, session: &mut Session, head: &Head) -> Result<Sum> {
+        if let Some(sum) = self.read(session, head).await? {
+            return Ok(sum);
+        }
+        tracing::info!(
+            ledger = head.last.sequence,
+            "the balances have no checksum, and get one"
+        );
+        Ok(Sum {
+            value: self.count(session).await?,
+            since_ms: head.close_time_ms,
+        })
     }
 
     /// What it would be for the balances that the database has. This reads them all.
@@ -43,20 +71,12 @@ impl Checksum<'_> {
         Ok(sum)
     }
 
-    /// For the save that takes the books from one head to another.
-    pub async fn follow(
-        &self,
-        session: &mut Session,
-        [from, to]: [&Head; 2],
-        balances: &Table<Balance>,
-    ) -> Result<()> {
-        let Some(sum) = self.read(session, from).await? else {
-            return Ok(());
-        };
-        let sum = (balances.changes())
+    /// The sum after those changes.
+    pub fn follow(&self, sum: Sum, balances: &Table<Balance>) -> Sum {
+        let value = (balances.changes())
             .map(|it| self.part(it.row).wrapping_sub(self.part(it.before)))
-            .fold(sum, u128::wrapping_add);
-        self.write(session, to, sum).await
+            .fold(sum.value, u128::wrapping_add);
+        Sum { value, ..sum }
     }
 
     fn part(&self, balance: Option<&Balance>) -> u128 {
@@ -69,8 +89,11 @@ impl Checksum<'_> {
         })
     }
 
-    fn mask(&self, head: &Head) -> u128 {
-        self.hash("mask of a checksum", &encode(&(head.last, head.stage)))
+    fn mask(&self, head: &Head, since_ms: u64) -> u128 {
+        self.hash(
+            "mask of a checksum",
+            &encode(&(head.last, head.stage, since_ms)),
+        )
     }
 
     fn hash(&self, purpose: &str, bytes: &[u8]) -> u128 {

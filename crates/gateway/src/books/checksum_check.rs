@@ -1,14 +1,14 @@
 //! Holding the balances to their checksum, and giving one to books of an older release.
 //!
-//! A forger could delete the checksum, so that the books seem older. The spare copy therefore notes since when they have had one.
+//! A forger could delete the checksum, so that the books seem older. The spare copy therefore notes since when they have had one,
+//! and each checksum says at which close time it was begun.
 
 use trellis_books::DAY_MS;
-use trellis_books::rows::Head;
 
 use super::checksum::Checksum;
 use super::saving::lock_head;
 use super::{Books, read_head};
-use crate::database::{Result, Session};
+use crate::database::Result;
 
 const NOTE: &str = "first checksum";
 /// For this long after the first checksum, a twin of an older release may still save without one.
@@ -29,7 +29,9 @@ impl Books {
         drop(session);
         if !has_one {
             let mut session = self.database.transaction().await?.without_haste().await?;
-            self.add_checksum(&mut session).await?;
+            let (checksum, head) = (Checksum(&self.keys), lock_head(&mut session).await?);
+            let sum = checksum.read_or_begin(&mut session, &head).await?;
+            checksum.write(&mut session, &head, sum).await?;
             session.commit().await?;
         }
         if spare.notes(NOTE).await.is_empty() {
@@ -41,37 +43,23 @@ impl Books {
         Ok(())
     }
 
-    /// Takes the balances for right, if an older release may have saved them. A command does not, since it may lack the note.
-    pub(super) async fn add_checksum(&self, session: &mut Session) -> Result<()> {
-        let (checksum, head) = (Checksum(&self.keys), lock_head(session).await?);
-        if self.database.spare().is_own()
-            && checksum.read(session, &head).await?.is_none()
-            && self.may_lack_checksum(&head).await
-        {
-            tracing::info!(
-                ledger = head.last.sequence,
-                "the balances get their first checksum"
-            );
-            let sum = checksum.count(session).await?;
-            checksum.write(session, &head, sum).await?;
-        }
-        Ok(())
-    }
-
     /// Whether anything but posting has changed a balance, or taken their checksum away. It reads them all.
     pub async fn has_forged_balances(&self) -> Result<bool> {
         let (checksum, mut session) = (Checksum(&self.keys), self.database.snapshot().await?);
         let head = read_head(&mut session).await?;
         Ok(match checksum.read(&mut session, &head).await? {
-            Some(sum) => sum != checksum.count(&mut session).await?,
-            None => !self.may_lack_checksum(&head).await,
+            Some(sum) => {
+                !self.may_lack_checksum(sum.since_ms).await
+                    || sum.value != checksum.count(&mut session).await?
+            }
+            None => !self.may_lack_checksum(head.close_time_ms).await,
         })
     }
 
-    async fn may_lack_checksum(&self, head: &Head) -> bool {
+    async fn may_lack_checksum(&self, close_time_ms: u64) -> bool {
         let first = self.database.spare().notes(NOTE).await;
         first
             .values()
-            .all(|it| head.close_time_ms < it.unsigned_abs() + UPGRADE_MS)
+            .all(|it| close_time_ms < it.unsigned_abs() + UPGRADE_MS)
     }
 }

@@ -11,7 +11,7 @@ use super::Books;
 use super::admission::admit;
 use super::audit_chain::Chain;
 use super::audit_log::AuditLog;
-use super::checksum::Checksum;
+use super::checksum::{Checksum, Sum};
 use super::details::Details;
 use super::loading::read_head;
 use super::looking::Lookups;
@@ -189,7 +189,7 @@ pub(super) async fn found(
     });
     session.insert("network", &[network]).await?;
     save_assets(session, &rulebook).await?;
-    Checksum(keys).write(session, head, 0).await?;
+    Checksum(keys).write(session, head, Sum::default()).await?;
     let head = json!({ "id": 0, "ledger": head.last.sequence, "body": encode(head) });
     session.insert("posted_head", &[head]).await
 }

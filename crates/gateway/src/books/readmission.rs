@@ -56,7 +56,6 @@ impl Books {
         }
         renew(database, &mut session).await?;
         self.found_again(&mut session).await?;
-        self.add_checksum(&mut session).await?;
         database.commit_admission(session).await
     }
 }

@@ -80,14 +80,11 @@ impl Saver {
             return Ok(Some((step, head.into())));
         };
         let (saved, unsaved) = ((unsaved.step, unsaved.head.clone()), Arc::new(unsaved));
+        let checksum = Checksum(&self.keys);
+        let sum = checksum.read_or_begin(&mut session, &head).await?;
         self.write(&mut session, &unsaved).await?;
-        Checksum(&self.keys)
-            .follow(
-                &mut session,
-                [&head, &unsaved.head],
-                &unsaved.changes.balances,
-            )
-            .await?;
+        let sum = checksum.follow(sum, &unsaved.changes.balances);
+        checksum.write(&mut session, &unsaved.head, sum).await?;
         spawn_blocking(move || drop(unsaved));
         if !self.database.is_postgres()
             || step / STEPS_IN_A_GATHERING != saved.0 / STEPS_IN_A_GATHERING
