@@ -6,6 +6,6 @@
 
 **The cause.** A number stood for the erased customer in all of the log.
 
-**The fix.** The erasure follows who had each number, by the log's `PUT`s and imports. In doubt it is the erased customer's, and so it is in an entry with all the words of that customer's name. A path still loses the number, since the next entry says whom it named (bug 804).
+**The fix.** The erasure follows who had each number, by the log's imports, and its `PUT`s that were not refused (bug 1377). In doubt it is the erased customer's, and so it is in an entry with all the words of that customer's name. A path still loses the number, since the next entry says whom it named (bug 804).
 
 **The test** is in `tests/gateway/erasures_outlast_a_restore.test.js`, and names this bug.

@@ -5,6 +5,7 @@
 mod deleting;
 mod old_webhooks;
 mod open_deals;
+mod outcomes;
 mod redaction;
 mod scrubbing;
 mod spares;
@@ -180,12 +181,18 @@ impl Books {
         let (chain, mut before) = (&self.audit_log.chain, Hash::default());
         let reviews = Vec::from_iter(page.iter().filter_map(review_of));
         let reviews = tables::find::<Review>(session, &reviews).await?;
+        let failures = outcomes::failures(session, &page).await?;
         for entry in page {
+            let failure = failures.get(&entry.sequence).copied();
             let review = review_of(&entry).and_then(|id| reviews.iter().find(|it| it.id == id));
             let mut redacted = entry.clone();
             for (it, subject) in all.iter().zip(&mut subjects) {
                 if (it.done_entry + 1..=it.last_entry).contains(&entry.sequence) {
-                    subject.redact(&mut redacted, review.map(|it| it.customer.as_str()));
+                    subject.redact(
+                        &mut redacted,
+                        review.map(|it| it.customer.as_str()),
+                        failure,
+                    );
                 }
             }
             if (&redacted.action, &redacted.detail) != (&entry.action, &entry.detail) {

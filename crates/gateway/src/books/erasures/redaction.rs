@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde_json::Value;
 use trellis_books::Text;
 
+use super::outcomes::{Failure, PUT_CUSTOMER};
 use super::tenures::Tenures;
 use crate::model::{AuditEntry, CustomerDetails, check_id, is_phone};
 use crate::names::{names_agree, words};
@@ -57,8 +58,7 @@ fn decoded(part: &str) -> String {
 
 /// The customer whose name and number an entry sets.
 fn changed_by(entry: &AuditEntry) -> Option<String> {
-    Some(decoded(entry.action.strip_prefix("PUT /v1/customers/")?))
-        .filter(|it| check_id(it).is_ok())
+    Some(decoded(entry.action.strip_prefix(PUT_CUSTOMER)?)).filter(|it| check_id(it).is_ok())
 }
 
 /// Digits alone may be another customer's id.
@@ -83,11 +83,16 @@ impl Subject {
         (self.tenures.text(), Vec::from_iter(self.names).join("\n"))
     }
 
-    /// `reviewed` is the customer whose review the entry acts on.
-    pub fn redact(&mut self, entry: &mut AuditEntry, reviewed: Option<&str>) {
+    /// `reviewed` is the customer whose review the entry acts on, and `failure` is that of its request.
+    pub fn redact(
+        &mut self,
+        entry: &mut AuditEntry,
+        reviewed: Option<&str>,
+        failure: Option<Failure>,
+    ) {
         self.is_reviewed = reviewed == Some(&self.id);
         self.is_profile = changed_by(entry).is_some_and(|it| it == self.id);
-        self.follow_numbers(entry);
+        self.follow_numbers(entry, failure);
         let (own, all) = (self.tenures.own(), self.tenures.all());
         // An old request can be sent again after its number has passed on.
         self.phones = if own != all && self.has_words_of_name(&entry.detail) {
@@ -122,16 +127,19 @@ impl Subject {
     }
 
     /// Notes the numbers that an import or a `PUT` gives to any customer.
-    fn follow_numbers(&mut self, entry: &AuditEntry) {
+    fn follow_numbers(&mut self, entry: &AuditEntry, failure: Option<Failure>) {
         let parse = |text: &str| serde_json::from_str::<Value>(text).unwrap_or_default();
         if let Some(id) = changed_by(entry) {
-            let detail = parse(&entry.detail);
-            let Some(body) = detail["body"].as_str().map(parse) else {
-                return self.tenures.doubt(&id);
+            let body = parse(parse(&entry.detail)["body"].as_str().unwrap_or_default());
+            let Some(phone) = body.get("phone") else {
+                return;
             };
-            if let Some(phone) = body.get("phone") {
-                self.tenures
-                    .give(&id, phone.as_str().filter(|it| is_phone(it)));
+            let phone = phone.as_str().filter(|it| is_phone(it));
+            match failure {
+                None => self.tenures.give(&id, phone),
+                Some(Failure::Undecided) => self.tenures.doubt(&id, phone),
+                Some(Failure::PhoneTaken) => self.tenures.deny(&id, phone),
+                Some(Failure::Refused) => {}
             }
         } else if entry.actor.starts_with("operator ") {
             for it in parse(&entry.detail)["customers"]
@@ -244,7 +252,10 @@ impl Subject {
             if is_about && PERSONAL.contains(&&**field) {
                 let phone = value.as_str().filter(|it| field == "phone" && is_phone(it));
                 self.phones.extend(phone.map(String::from));
-                phone.into_iter().for_each(|it| self.tenures.add(it));
+                // A profile's number has been followed, and is not this customer's if it was refused.
+                if let Some(phone) = phone.filter(|_| !self.is_profile) {
+                    self.tenures.add(phone);
+                }
                 let name = value.as_str().filter(|it| field == "name" && *it != ERASED);
                 self.names.extend(name.map(|it| words(it).join(" ")));
                 *value = ERASED.into();

@@ -4,6 +4,9 @@
 
 use std::collections::BTreeMap;
 
+/// In the place of a holder whom the log has not named. No id looks like it.
+const ANOTHER: &str = "?";
+
 /// By number: the customer to whom the log has last given it, unless that one has given it up.
 pub struct Tenures {
     erased: String,
@@ -50,7 +53,7 @@ impl Tenures {
         self.holders.entry(phone.into()).or_default();
     }
 
-    /// A request has asked that the `customer` have that `phone`, or none. Nobody gets a number that the erased one still has.
+    /// The `customer` has been given that `phone`, or none. Nobody gets a number that the erased one still has.
     pub fn give(&mut self, customer: &str, phone: Option<&str>) {
         self.release(customer);
         let Some(phone) = phone else { return };
@@ -61,10 +64,21 @@ impl Tenures {
         }
     }
 
-    /// A request to change the `customer` has failed, or may have. In doubt, a number is the erased one's.
-    pub fn doubt(&mut self, customer: &str) {
-        if customer != self.erased {
+    /// It may or may not have been. In doubt, a number that no other customer is known to have is the erased one's.
+    pub fn doubt(&mut self, customer: &str, phone: Option<&str>) {
+        if customer == self.erased {
             self.release(customer);
+            phone.into_iter().for_each(|it| self.add(it));
+        }
+    }
+
+    /// The `customer` has not got that `phone`, since another had it.
+    pub fn deny(&mut self, customer: &str, phone: Option<&str>) {
+        if customer == self.erased
+            && let Some(holder) = phone.and_then(|it| self.holders.get_mut(it))
+            && holder.is_empty()
+        {
+            *holder = ANOTHER.into();
         }
     }
 
