@@ -83,7 +83,7 @@ describe("with a spare copy", { concurrency: 3 }, () => {
       await cp(north.dir, dir, { recursive: true, filter: (path) => !path.endsWith("/spare") });
       await writeFile(join(dir, "ann.csv"), "id,name\nann,Ann Lee\n");
       const importAnn = () => trellis("gateway", "import", join(dir, "gateway.toml"), join(dir, "ann.csv"));
-      await (runs ? importAnn() : whileStopped(north, importAnn).then(() => north.ready()));
+      await (runs ? importAnn() : whileStopped(north, () => assert.rejects(importAnn(), /a restore would lose them/)).then(() => north.ready()));
       await eventually("the gateway has adopted them", async () => (await north.database.query("SELECT 1 FROM unspared").catch(() => [])).length === 0);
       await restore();
       assert.equal((await get("/v1/customers/ann")).name, "Ann Lee");

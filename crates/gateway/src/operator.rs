@@ -90,11 +90,12 @@ impl Operator {
         self.forgotten.prefix().await
     }
 
-    /// Returns once what was imported would outlast a restore, unless that needs a gateway and none runs.
+    /// Returns once what was imported would outlast a restore.
     pub async fn await_spare_copy(&self) -> Reply<()> {
         let adopted = timeout(PATIENCE, self.engine.books.await_adoption()).await;
-        let late =
-            |_| ErrorCode::TryLater.because("no gateway has put the details in its spare copy yet");
+        let late = |_| {
+            ErrorCode::TryLater.because("no gateway has put the details in its spare copy yet, so a restore would lose them; start a gateway if none runs")
+        };
         Ok(adopted.map_err(late)??)
     }
 

@@ -58,13 +58,13 @@ async fn import_all(
         print!("{lines}");
     }
     let finish = async {
-        operator.await_spare_copy().await?;
-        if !sweep {
-            return Ok(());
+        // First, since forgotten keys must be barred before a gateway starts.
+        if sweep {
+            let ids = || customers.iter().map(|it| it.id.as_str());
+            operator.bar_forgotten_keys(ids()).await?;
+            operator.sweep(ids()).await?;
         }
-        let ids = || customers.iter().map(|it| it.id.as_str());
-        operator.bar_forgotten_keys(ids()).await?;
-        operator.sweep(ids()).await
+        operator.await_spare_copy().await
     };
     finish
         .await

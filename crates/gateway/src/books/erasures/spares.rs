@@ -26,17 +26,9 @@ impl Books {
         adopt(&self.database).await
     }
 
-    /// For a command. Returns once a spare copy has all that commands wrote, or at once if no gateway runs.
+    /// For a command. Returns once a spare copy has all that commands wrote.
     pub(crate) async fn await_adoption(&self) -> Result<()> {
-        while has_unspared(&self.database).await?
-            && self
-                .database
-                .as_saved()
-                .read()
-                .await?
-                .has_rows(&running())
-                .await?
-        {
+        while has_unspared(&self.database).await? {
             sleep(POLL / 10).await;
         }
         Ok(())
