@@ -7,6 +7,7 @@ mod freshness;
 mod guard;
 mod link;
 pub mod location;
+mod own_tables;
 pub mod schema;
 mod session;
 pub mod spare;

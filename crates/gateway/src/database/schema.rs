@@ -1,6 +1,7 @@
 //! The books' tables: bringing them up to date, and finding out whether a database has all of them, with all their rows.
 
 use super::error::{DatabaseError, Result};
+use super::own_tables;
 use super::session::Session;
 use super::tallies::{self, Tallied};
 
@@ -27,12 +28,20 @@ impl Session {
                 "its encoding is {encoding}; create it with ENCODING 'UTF8'"
             )));
         }
-        let was_up_to_date = self.is_up_to_date().await?;
-        self.apply(self.migrations()).await?;
-        match was_up_to_date {
-            true => Ok(()),
-            false => tallies::begin_missing(self).await,
+        if self.is_up_to_date().await? {
+            // It still compares the migrations' texts.
+            return self.apply(self.migrations()).await;
         }
+        let is_postgres = self.either(true, false);
+        if is_postgres {
+            let done = versions(self).await?.unwrap_or_default();
+            own_tables::check(self, &done).await?;
+        }
+        self.apply(self.migrations()).await?;
+        if is_postgres {
+            own_tables::mark(self).await?;
+        }
+        tallies::begin_missing(self).await
     }
 
     pub async fn has_migration(&mut self, version: i64) -> Result<bool> {

@@ -162,9 +162,10 @@ impl Session {
         self.either(sum("amount"), in_parts)
     }
 
+    /// In the schema in which tables are made. A later one in PostgreSQL's search path may have other books.
     pub async fn has_table(&mut self, name: &str) -> Result<bool> {
         let sql = self.either(
-            "SELECT 1 WHERE to_regclass($1) IS NOT NULL",
+            "SELECT 1 WHERE to_regclass(quote_ident(current_schema()) || '.' || $1) IS NOT NULL",
             "SELECT 1 FROM sqlite_schema WHERE name = $1",
         );
         Ok(self.first::<()>(sql, vec![name.into()]).await?.is_some())
@@ -203,6 +204,9 @@ impl Session {
         if let Either::Postgres(link) = &mut self.link {
             in_time(STATEMENT_TIME, link.connection().clear_cached_statements()).await?;
             self.execute("DEALLOCATE ALL", vec![]).await?;
+            // Or else `DROP TABLE IF EXISTS` would find the table of other books, in a later schema.
+            let sql = "SELECT set_config('search_path', quote_ident(current_schema()), true)";
+            self.execute(sql, vec![]).await?;
         }
         on_either!(&mut self.link, link => {
             in_time(STATEMENT_TIME, link.declare_transaction()).await?;

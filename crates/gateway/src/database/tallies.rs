@@ -47,10 +47,14 @@ pub struct Tally {
 #[derive(Clone, Copy)]
 pub struct Tallied(pub &'static str);
 
+/// All their names, each with its migration.
+pub(super) fn with_versions() -> impl Iterator<Item = (i64, &'static str)> {
+    (TABLES.iter()).flat_map(|(since, names)| names.split_whitespace().map(|name| (*since, name)))
+}
+
 /// Those that books have once they are migrated to `version`.
 pub fn tables(session: &Session, version: i64) -> Vec<Tallied> {
-    let made = TABLES.iter().filter(|(since, _)| *since <= version);
-    let names = made.flat_map(|(_, names)| names.split_whitespace());
+    let names = with_versions().filter_map(|(since, name)| (since <= version).then_some(name));
     let names = names.filter(|name| session.either(true, !BESIDE_SQLITE.contains(name)));
     names.map(Tallied).collect()
 }
