@@ -87,3 +87,26 @@ test("one who is created while no node gives its history is checked once a node 
   await eventually("the books have a prefix", prefix);
   assert.equal(await pay("old"), "stale_key");
 });
+
+test("an import sweeps although every node has forgotten its old history (bug 1521)", { timeout: 600_000 }, async () => {
+  const node = await LyingNode.before(site, network.nodes.find(({ name }) => name === "north-w1"));
+  node.lie = { unasked: { history: () => ({ status: 404, body: { code: "no_index", message: "It is forgotten.", retry: true } }) } };
+  const { firm } = await firmWithAPast("south", { nodes: [node.url], folder: "forgetful" });
+  await writeFile(join(firm.dir, "saver.csv"), "id\nsaver\n");
+  await trellis("gateway", "import", firm.config, join(firm.dir, "saver.csv"), "--sweep");
+  await eventually("it is credited", async () => (await firm.balances("saver")).USD === "1.30");
+});
+
+test("an import asks for at most 1,000 histories a second, which leaves the gateway its share of a token's rate (bug 1523)", { timeout: 600_000 }, async () => {
+  const [COUNT, watcher] = [6_000, network.nodes.find(({ name }) => name === "north-w1")];
+  const node = await LyingNode.before(site, watcher);
+  const { firm } = await firmWithAPast("west", { nodes: [node.url], folder: "large" });
+  await firm.gateways[0].kill();
+  const unused = new DirectPayer(watcher.api, network.hash, randomHex(32)).address;
+  const empty = await eventually("the node gives a history", () => http(`${watcher.api}/v1/addresses/${unused}/history`).then((it) => it.status === 200 && it));
+  let [asked, most] = [0, 0];
+  const began = performance.now();
+  node.lie = { unasked: { history: () => ((most = Math.max(most, ++asked / (performance.now() - began))), empty) } };
+  await firm.importCustomers(Array.from({ length: COUNT }, (_, number) => `c${number},,`));
+  assert.ok(asked > 0 && most < 1.1, `it asked for ${most} a millisecond`);
+});

@@ -9,13 +9,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::select_ok;
+use futures_util::future::{join_all, select_ok};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use trellis_books::records::{BaseName, Carried, Setting};
 use trellis_books::{Authority, Change, Request, Text};
 use trellis_client::wallet::Nodes;
-use trellis_client::{Client, ClientError};
+use trellis_client::{Client, ClientError, api};
 use trellis_ledger::{Hash, PublicKey};
 
 use crate::account::{self, BaseWriter, Beginning, Network, new_key_prefix};
@@ -32,6 +33,10 @@ const ENTRIES_IN_A_PAGE: u32 = 100;
 /// How long the creation of a customer waits for the nodes, and that of each further one in an import.
 const FIRST_CHECK: Duration = Duration::from_secs(2);
 const FURTHER_CHECK: Duration = Duration::from_millis(10);
+/// An import shares its node token with the running gateway, and so takes half of the 2,000 requests a second that the docs give it.
+const ADDRESS_GAP: Duration = Duration::from_millis(1);
+/// Between the pages of the queue, for the same reason.
+const PAGE_GAP: Duration = Duration::from_secs(1);
 const RETRY_GAP: Duration = Duration::from_secs(2);
 
 /// By their addresses.
@@ -45,6 +50,8 @@ pub struct ForgottenKeys {
     nodes: Nodes,
     /// No old gateway can have had the seed.
     is_new: bool,
+    /// The parts of an import wait out their gaps one after another.
+    turn: Arc<Mutex<()>>,
 }
 
 impl ForgottenKeys {
@@ -60,6 +67,7 @@ impl ForgottenKeys {
             clients: clients.into(),
             nodes: Nodes::new(clients.into())?,
             is_new: new_seed::is_new(config, books.seeds()),
+            turn: Arc::default(),
         })
     }
 
@@ -74,14 +82,20 @@ impl ForgottenKeys {
             Vec::from_iter(customers.iter().filter(is_new).cloned())
         });
         let new = new.await?;
-        if new.is_empty() {
-            return Ok(());
+        let mut left = &new[..];
+        for part in new.chunks(ADDRESSES_AT_ONCE) {
+            if new.len() > 1 {
+                let _turn = self.turn.lock().await;
+                sleep(ADDRESS_GAP * (part.len() * self.books.seeds().all().len()) as u32).await;
+            }
+            let patience = FIRST_CHECK + FURTHER_CHECK * part.len() as u32;
+            match timeout(patience, self.payment_of_new(part)).await {
+                Ok(Ok(None)) => left = &left[part.len()..],
+                Ok(Ok(found)) => return self.bar(found).await,
+                _ => return Ok(self.books.note_unchecked(left).await?),
+            }
         }
-        let patience = FIRST_CHECK + FURTHER_CHECK * new.len() as u32;
-        match timeout(patience, self.payment_of_new(&new)).await {
-            Ok(Ok(found)) => self.bar(found).await,
-            _ => Ok(self.books.note_unchecked(&new).await?),
-        }
+        Ok(())
     }
 
     pub async fn check_later(self) -> Infallible {
@@ -105,12 +119,13 @@ impl ForgottenKeys {
             let found = self.payment_of_new(&customers).await.map_err(unchecked)?;
             self.bar(found).await?;
             self.books.note_checked(customers).await?;
+            sleep(PAGE_GAP).await;
         }
     }
 
-    /// For customers whom the books have, perhaps since the base. It fails if no node can say.
+    /// For customers whom the books have, perhaps since the base. It fails if no node can say, unless none ever will.
     pub async fn check_before_sweeping(&self, config: &Config, customers: &[Text]) -> Reply<()> {
-        if self.prefix().await?.is_some() {
+        if self.is_new || self.prefix().await?.is_some() || self.no_node_keeps_history().await {
             return Ok(());
         }
         let find = async {
@@ -121,6 +136,14 @@ impl ForgottenKeys {
             self.first_signed(spends).await
         };
         self.bar(find.await.map_err(unchecked)?).await
+    }
+
+    /// Indexes with a budget forget their oldest ledgers for good. A node that does not answer may still have them.
+    async fn no_node_keeps_history(&self) -> bool {
+        let any = self.books.address();
+        let probes = join_all(self.clients.iter().map(|it| it.history(&any, None, 1))).await;
+        (probes.iter())
+            .all(|it| matches!(it, Err(error) if error.code() == Some(api::ErrorCode::NoIndex)))
     }
 
     pub async fn prefix(&self) -> Reply<Option<String>> {
