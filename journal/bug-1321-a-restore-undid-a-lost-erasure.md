@@ -10,4 +10,4 @@
 
 **What is left.** It does not for a customer who has been given new details since, as that would erase those too.
 
-**The test** is in `tests/operating/a-rebuild-loses-nothing-unsaid.test.js`, and names this bug.
+**The test** is in `tests/operating/a-rebuild-loses-nothing-unsaid.test.js`, and names this bug. The next, for what is left, is expected to fail.

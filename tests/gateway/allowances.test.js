@@ -10,7 +10,7 @@ import { Firm } from "./firms.js";
 import { outcome, speakAs } from "./partner_firms.js";
 import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork } from "./processes.js";
 import { randomHex } from "./rival.js";
-import { SETBACKS, whileStopped } from "./setbacks.js";
+import { SETBACKS, loseSpare, whileStopped } from "./setbacks.js";
 
 const ALLOWANCE = 4;
 const PAYEES = Array.from({ length: ALLOWANCE }, (_, place) => `payee-${place}`);
@@ -57,6 +57,14 @@ knownBug(1144, test)("so do any number of such customers together", async () => 
   for (const id of PAYEES) await south.addCustomer(id).then(() => useUp(south, id));
   await south.addCustomer("honest");
   assert.equal((await lookUp(south, "cy", "honest")).name, "cy");
+});
+
+knownBug(1147, test)("a partner gets no new allowance from a restore that loses the spare copy too", { timeout: 600_000 }, async () => {
+  const putBack = await east.database.dump();
+  await useUp(west);
+  await whileStopped(east, () => loseSpare(east).then(putBack));
+  const code = await eventually("east answers", () => lookUp(west, "anybody").then(({ code }) => code !== "partner_unavailable" && code));
+  assert.equal(code, "too_many_look_ups");
 });
 
 test("a restore gives a partner no new allowance (bug 1147)", async () => {

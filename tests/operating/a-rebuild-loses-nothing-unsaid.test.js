@@ -8,6 +8,7 @@ import { cpSync, rmSync } from "node:fs";
 import { createServer } from "node:http";
 import { test } from "node:test";
 
+import { knownBug } from "../known_bugs.js";
 import { Firms, allNeed, eventually } from "./firms.js";
 import { STAYING, backUp } from "./going_back.js";
 
@@ -148,11 +149,15 @@ test("after a restart whose new chain accepts a lost append again", async (t) =>
   const ask = await addOfficer(it);
   await ask("PUT", "/v1/customers/maria/controls", { blocked: false, daily_limits: { USD: "99" } });
   await gateway.addCustomer("eli", { name: "Eli Erased" });
+  await gateway.addCustomer("ida", { name: "Ida Former" });
+  const inBooks = (sql) => execFileSync("sqlite3", ["-cmd", ".timeout 30000", it.path("gw/books.sqlite"), sql]).toString();
+  inBooks(`VACUUM INTO '${it.path("backup.sqlite")}'`);
 
   const restart = await backUp(it);
   for (const USD of ["9", "4"]) await ask("PUT", "/v1/customers/maria/controls", { blocked: false, daily_limits: { USD } });
   await gateway.addCustomer("gone", { name: "Gus Gone" });
-  await ask("POST", "/v1/customers/eli/erasure", {}, eraser);
+  for (const id of ["eli", "ida"]) await ask("POST", `/v1/customers/${id}/erasure`, {}, eraser);
+  await gateway.addCustomer("ida", { name: "Ida Anew" });
   it.write("gw/gateway.toml", it.read("gw/gateway.toml").replace(/\[\[token\]\]\nname = "stolen"\n.*\n.*\n/, ""));
   await it.stop("gateway");
   it.start("gateway");
@@ -182,13 +187,23 @@ test("after a restart whose new chain accepts a lost append again", async (t) =>
   await t.test("it records a lost erasure too, so that no restore undoes that (bug 1321)", () =>
     eventually("the log has it", async () => (await log()).some(({ record }) => record?.erasure?.customer === "eli")));
 
+  const kept = () => inBooks("SELECT details FROM personal_details UNION SELECT detail FROM audit");
+  await knownBug(1321, t.test.bind(t))("no restore undoes that of a customer who has new details either", { timeout: 600_000 }, async () => {
+    await it.stop("gateway");
+    for (const name of ["books.sqlite-wal", "books.sqlite-shm"]) rmSync(it.path(`gw/${name}`), { force: true });
+    cpSync(it.path("backup.sqlite"), it.path("gw/books.sqlite"));
+    it.start("gateway");
+    await ask("GET", "/v1/customers/ida/history");
+    await eventually("all erasures are finished again", () => inBooks("SELECT 1 FROM finished_erasures WHERE NOT EXISTS (SELECT 1 FROM erasures)"));
+    assert.doesNotMatch(kept(), /Ida Former/);
+  });
+
   await t.test("books that were emptied in place of that can erase a customer of the lost ledgers (bug 1071)", async () => {
     await it.stop("gateway");
     for (const name of ["books.sqlite", "books.sqlite-wal", "books.sqlite-shm", "spare"]) rmSync(it.path(`gw/${name}`), { force: true, recursive: true });
     cpSync(it.path("spare"), it.path("gw/spare"), { recursive: true });
     it.start("gateway");
     assert.equal((await ask("GET", "/v1/customers/gone")).code, "not_found");
-    const kept = () => execFileSync("sqlite3", ["-cmd", ".timeout 30000", it.path("gw/books.sqlite"), "SELECT details FROM personal_details UNION SELECT detail FROM audit"]).toString();
     assert.match(kept(), /Gus Gone/);
     assert.equal((await ask("POST", "/v1/customers/gone/erasure", {}, eraser)).code, undefined);
     assert.doesNotMatch(kept(), /Gus Gone/);
