@@ -20,7 +20,7 @@ Two things were wrong with the first form. A stall can begin before the newest l
 And a new round of questions began every 5 ms however many were open, so books that lagged for 3 s would have had 600 rounds asking each node. Each open round now puts the next off by 20 ms.
 
 **What is left.** A read lags by as much as the node that answers. Nodes that hide ledgers, or are cut off together with their gateway, look like a stall. Only a witness tells those apart, at the price of all reads in every stall.
-So this has no fix. A copy that is cut off with its nodes hears the same whether the network has stalled or has confirmed a payment. Reads are promised in a stall, so it must answer in both cases, and is stale in the second (the CAP theorem).
+A copy that is cut off with its nodes hears the same whether the network has stalled or has confirmed a payment. Reads are promised in a stall, so it must answer in both cases, and is stale in the second (the CAP theorem). A fix would have to give that promise up, and has not been built.
 
 **What it costs.** A round trip to a node for each read, shared among those of 5 ms, and the wait for the seals of a ledger that has just closed. A gateway none of whose nodes answers gives no read through its API, where it gave the last that it had. Its pages still open, after 3 s, with a notice.
 

@@ -17,7 +17,7 @@ A reading of the documents, the journal and the tests of release 0.2.0 listed fa
 | The printed log does not mark a payment that lapsed | Mended: [bug 1143](bug-1143-a-lapsed-payment-read-as-paid.md) |
 | Four late mends had no test | A funding under review has one. A dropped decision on a treasury order, an older file that struck partners, and an expired quote of the firm's own desk still have none of their own |
 | A remittance's first answer lacks the beneficiary if the partner is silent | Left. Only the partner has the name, and holding the answer back would hide a payment that has been made. `slow_partners.test.js` shows that the webhook never changes |
-| A partner's unpaid offers hold up a payment request | Mended: [bug 1151](bug-1151-unpaid-offers-hold-up-a-request.md) |
+| A partner's unpaid offers hold up a payment request | They delay its payment, but no longer prevent it: [bug 1151](bug-1151-unpaid-offers-hold-up-a-request.md) |
 | A token that a timeless file drops works at a twin | Open at a restart, where nothing can tell it from a restore: [bug 1145](bug-1145-a-restart-revokes-a-token-only-locally.md) |
 | An upgrade frees credits if it learns of a loss during its sweep | Mended earlier, and now tested by `tests/releases/late_loss.test.js` |
 | A partner that claims a prefix hears numbers, and can say that it has them | It has no fix within Trellis: [bug 1146](bug-1146-a-partner-can-claim-any-number.md) |

@@ -6,6 +6,7 @@ import { createServer } from "node:http";
 import { json } from "node:stream/consumers";
 import { after, before, test } from "node:test";
 
+import { knownBug } from "../known_bugs.js";
 import { Firm, http } from "./firms.js";
 import { CHEATS, LyingPartner } from "./lying_partner.js";
 import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
@@ -165,6 +166,20 @@ test("a partner's unpaid offers keep nobody else from paying a request", async (
     return !body.retry && body;
   });
   assert.equal(paid.status, "confirmed", paid.code);
+});
+
+knownBug(1151, test, { racy: true })("a partner's unpaid offers make nobody send a request twice", async () => {
+  const { id, qr } = await east.settle("/v1/payment-requests", { to: "bob", amount: "0.01", asset: "USD" });
+  let isOver = false;
+  const offer = async () => linkTo(east).ask(await offerOf(east, announcement(id, { is_request: true })));
+  await offer();
+  const offering = Array.from({ length: 8 }, async () => {
+    while (!isOver) await offer();
+  });
+  const { body } = await south.send("POST", "/v1/payment-requests/pay", { from: "ann", qr, amount: "0.01", asset: "USD" }, { key: id });
+  isOver = true;
+  await Promise.all(offering);
+  assert.equal(body.status, "confirmed", body.code);
 });
 
 test("a desk that cannot pay gets nothing", async () => {
