@@ -143,7 +143,9 @@ impl Remittances {
         let outcome = self.place_and_offer(it, placement, plan, patience).await;
         if !matches!(&outcome, Ok(Some(answered)) if plan.has_paid(answered)) {
             let _ = plan.abandoned.set(());
-            if let Some(others) = &self.counterparts {
+            // If this gateway has only run out of time, and nobody has objected, the transfer may well have paid.
+            let has_failed = outcome.is_ok() || plan.objection.lock().is_some();
+            if has_failed && let Some(others) = &self.counterparts {
                 others
                     .standing
                     .note_failure(&self.books, &plan.conduct, &plan.firm)

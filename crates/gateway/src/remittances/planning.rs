@@ -193,17 +193,20 @@ impl Remittances {
     /// Only the books that have a payment request have its reference, and the payer's statement needs it too.
     async fn add_reference(&self, request: &RemittanceRequest, details: &mut Details) -> Reply<()> {
         let firm = request.firm.as_str();
-        let is_wanted = firm != self.books.firm() && !details.contains_key(REFERENCE);
+        let is_wanted = !details.contains_key(REFERENCE);
         let Some(id) = request.pays_request.filter(|_| is_wanted) else {
             return Ok(());
         };
-        let reference =
-            match unless_silent(firm, self.counterparts(firm)?.partners.scan(firm, id)).await {
-                Ok(scanned) => scanned.reference,
-                Err(error) if error.retry => return Err(error),
-                // Only the answer to the offer can refuse the payment.
-                Err(_) => None,
-            };
+        let scanned = match firm == self.books.firm() {
+            true => self.books.scan(id).await,
+            false => unless_silent(firm, self.counterparts(firm)?.partners.scan(firm, id)).await,
+        };
+        let reference = match scanned {
+            Ok(scanned) => scanned.reference,
+            Err(error) if error.retry => return Err(error),
+            // Only the answer to the offer can refuse the payment.
+            Err(_) => None,
+        };
         details.extend(reference.map(|it| (REFERENCE.into(), it)));
         if check_details(details).is_err() {
             details.remove(REFERENCE);
