@@ -56,7 +56,7 @@ export async function setUp(site, { customers, sqlite, holds, freezes, keepsSpar
     const ownFirst = network.nodes.toSorted((left, right) => (right.firm === name) - (left.firm === name));
     const liar = await LyingNode.before(site, ownFirst[0]);
     const nodes = [liar.url, ...ownFirst.map(({ api }) => api)];
-    return Object.assign(new Firm(site, network, name, database, { gateways: 2, remittances, nodes, keepsSpare, screens: holds && name !== DESK }), { liar });
+    return Object.assign(new Firm(site, network, name, database, { gateways: 2, remittances, nodes, keepsSpare, screens: holds && name !== DESK }), { liar, sentAgain: [] });
   };
   const firms = await Promise.all(["north", "east", DESK].map(firm));
   const world = { network, firms, partner, payments: [] };
@@ -208,7 +208,12 @@ async function injectSetbacks({ firms, payments }, count, random, { remittances,
     const resent = lost.filter(({ sender }) => sender === name).map(start);
     await firm.ready();
     const [people, nameless] = [new Map(firm.people), await database.query("SELECT customer FROM lost_details")];
-    await Promise.all(nameless.map(({ customer }) => eventually(`${customer} is known again`, () => firm.addCustomer(customer, people.get(customer)))));
+    const sendAgain = async ({ customer }) => {
+      const fromMs = Date.now();
+      await eventually(`${customer} is known again`, () => firm.addCustomer(customer, people.get(customer)));
+      firm.sentAgain.push({ customer, fromMs, untilMs: Date.now() });
+    };
+    await Promise.all(nameless.map(sendAgain));
     for (const machine of [database, ...gateways]) down.delete(machine);
     setbacks.push({ firm: name, kind, keys: resent.length, nameless: nameless.length });
   }

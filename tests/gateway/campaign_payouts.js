@@ -14,6 +14,8 @@ const PLOTS = ["pause", "cancel", "approve", "retry"];
 const PAUSE_MS = 3_000;
 const PATIENCE_MS = 300_000;
 const LEAST_PAID = 0.9;
+/** How far a ledger's close time may be ahead of the clock. */
+const CLOSE_TIME_LEAD_MS = 1_000;
 
 /** Each firm runs one payout after another. No two rows have the same amount, and none has less than `units`. */
 export async function runPayouts({ firms }, random, isOver, units) {
@@ -56,6 +58,7 @@ async function play(firm, record) {
     await steer(firm, payout, plot === "approve" ? plot : "resume", { token: plot === "approve" ? firm.tokensWithout.pay : firm.token });
   }
   await finish();
+  record.endedMs = Date.now();
 }
 
 /** Once all faults are over. It adds the rows that were paid to `remittances` and to the world's `payments`. */
@@ -64,6 +67,11 @@ export async function gatherPayouts({ firms, payments }, payouts, remittances) {
     const firm = firms.find(({ name }) => name === record.sender);
     record.end = (await read(firm, "/v1/payouts?limit=1000")).payouts.find(({ idempotency_key }) => idempotency_key === record.key);
     record.rows = await rowsOf(firm, record.end);
+    // A number that was lost, and sent again after a payout with an approver was ordered, may have changed hands (bug 309).
+    const isMeanwhile = ({ fromMs, untilMs }) => untilMs + CLOSE_TIME_LEAD_MS > record.end.created_ms && fromMs < record.endedMs;
+    for (const it of record.planned.filter(({ item }) => record.plot === "approve" && item.firm && item.to !== "nobody")) {
+      it.isInDoubt = firms.find(({ name }) => name === it.item.firm).sentAgain.some((sent) => sent.customer === it.payee && isMeanwhile(sent));
+    }
     for (const { row, payment } of record.rows.filter(({ status }) => status === "paid")) {
       const [{ payee, item }, answer] = [record.planned[row - 1], await read(firm, `/v1/payments/${payment}`)];
       const request = { ...item, from: "employer", asset: "USD", details: {} };
@@ -83,10 +91,11 @@ export function checkPayouts({ payouts, firms }, require) {
     const counts = Object.fromEntries(Object.keys(end.rows).map((name) => [name, rows.filter(({ status }) => name === status || name === "total").length]));
     const amount = paid.reduce((sum, { row }) => sum + Number(planned[row - 1].item.amount), 0).toFixed(2);
     require(isDeepStrictEqual([end.rows, end.paid_amount, rows.length], [counts, amount, planned.length]), "payout miscounted", key);
-    for (const { row, status, error } of rows.filter(({ status, error }) => status !== "cancelled" && error !== "expired")) {
+    const judged = rows.filter(({ row, error }) => !(error === "declined" && planned[row - 1].isInDoubt));
+    for (const { row, status, error } of judged.filter(({ status, error }) => status !== "cancelled" && error !== "expired")) {
       require((error ?? status) === (planned[row - 1].item.to === "nobody" ? "unknown_payee" : "paid"), "row failed wrongly, or did not fail", `${key} ${row} ${error ?? status}`);
     }
-    require(isCancelled || paid.length >= LEAST_PAID * rows.length, "too few rows went through", key);
+    require(isCancelled || paid.length >= LEAST_PAID * judged.length, "too few rows went through", key);
     const isTold = firms[sender].events.some(({ type, data }) => type === `payout.${end.status}` && data.id === end.id && isDeepStrictEqual(data.rows, end.rows));
     require(isTold, "payout's webhook missing", key);
   }

@@ -170,32 +170,34 @@ describe("with a spare copy", { concurrency: 3 }, () => {
     assert.equal(beneficiaryOf(await eventually("it has its details", () => get(`/v1/payments/${id}`).then((it) => it.ivms101 && it))), undefined);
   });
 
-  // Ann has the number when the order is held, and it then goes to Bob. Cy keeps hers.
+  // Ann has the number when the order is held, and it then goes to Bob. Cy and Di keep theirs. Di's is in the backup. Once Cy's is lost,
+  // nothing tells her case from Bob's in the last plot (bug 309).
   const PLOTS = [
-    [test, true, "back up, add ann, add others, hold, move, restore"],
-    [test, false, "back up, add ann, add others, hold, move, restore"],
-    [test, false, "add ann, back up, add others, restore, hold"],
-    [test, false, "back up, add ann, add others, restore, hold"],
-    [knownBug(309, test), false, "back up, add ann, add others, give bob another, restore, hold"],
+    [true, "back up, add ann, add others, hold, move, restore"],
+    [false, "back up, add ann, add others, hold, move, restore"],
+    [false, "add ann, back up, add others, restore, hold"],
+    [false, "back up, add ann, add others, restore, hold"],
+    [false, "back up, add ann, add others, give bob another, restore, hold"],
   ];
-  for (const [test, keepsSpare, plot] of PLOTS) {
+  for (const [keepsSpare, plot] of PLOTS) {
     test(`a held remittance pays no new holder of its number${keepsSpare ? "" : ", even if the copy is lost"}: ${plot}, move`, async (t) => {
       const { north, east, backUp } = await open(t);
       north.options.keepsSpare = keepsSpare;
-      const [KEPT, put] = ["+254700000009", (id, phone) => north.addCustomer(id, { phone, name: id })];
-      const orders = [PHONE, KEPT].map((to) => ["/v1/remittances", usd("eve", to, "60", { firm: "north" }), { key: to }]);
+      const [KEPT, BACKED_UP, put] = ["+254700000009", "+254700000007", (id, phone) => north.addCustomer(id, { phone, name: id })];
+      const orders = [PHONE, KEPT, BACKED_UP].map((to) => ["/v1/remittances", usd("eve", to, "60", { firm: "north" }), { key: to }]);
       const steps = {
         "back up": async () => (steps.restore = await backUp()),
         "add ann": () => put("ann", PHONE),
         "add others": () => Promise.all([put("bob", null), put("cy", KEPT)]),
         "give bob another": () => put("bob", "+254700000008"),
         hold: () => Promise.all(orders.map((order) => east.send("POST", ...order))),
-        move: () => put("ann", null).then(() => Promise.all([put("bob", PHONE), put("cy", KEPT)])),
+        move: () => put("ann", null).then(() => Promise.all([put("bob", PHONE), put("cy", KEPT), put("di", BACKED_UP)])),
       };
+      await put("di", BACKED_UP);
       for (const step of [...plot.split(", "), "move"]) await steps[step]();
       for (const { id } of (await east.call("GET", "/v1/reviews?state=held")).reviews) await east.call("PUT", `/v1/reviews/${id}/decision`, { allow: true }, { token: east.tokensWithout.pay });
       const answers = await Promise.all(orders.map((order) => east.settle(...order)));
-      assert.deepEqual(answers.map((it) => it.code ?? it.status), ["declined", "confirmed"]);
+      assert.deepEqual(answers.map((it) => it.code ?? it.status), ["declined", keepsSpare ? "confirmed" : "declined", "confirmed"]);
     });
   }
 

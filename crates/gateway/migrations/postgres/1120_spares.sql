@@ -1,7 +1,7 @@
 -- What the database knows of the gateways' spare copies. `books/putting_back.rs` explains the first two tables.
 --
 -- A `--clean` restore of a backup from before this file leaves these in place, and this file then runs again.
-DROP TABLE IF EXISTS spare_receipts, spare_marks, spares, moved_entries, owed_replays, erasure_bounds, erasure_times, released_numbers;
+DROP TABLE IF EXISTS spare_receipts, spare_marks, spares, moved_entries, owed_replays, erasure_bounds, erasure_times;
 
 CREATE TABLE spare_receipts (id TEXT COLLATE "C" PRIMARY KEY);
 CREATE TABLE spare_marks (source TEXT COLLATE "C" PRIMARY KEY, place BIGINT NOT NULL) WITH (fillfactor = 20);
@@ -21,11 +21,6 @@ CREATE TABLE erasure_bounds (customer TEXT COLLATE "C" NOT NULL, ledger BIGINT N
 -- When the ledger of each customer's last erasure closed.
 CREATE TABLE erasure_times (customer TEXT COLLATE "C" PRIMARY KEY, close_time_ms BIGINT NOT NULL);
 CREATE INDEX erasure_times_by_time ON erasure_times (close_time_ms);
-
--- See `books/lost_tenure.rs`.
-CREATE TABLE released_numbers (bucket BIGINT PRIMARY KEY, released_ms BIGINT NOT NULL);
-ALTER TABLE lost_details ADD COLUMN IF NOT EXISTS since_ms BIGINT NOT NULL DEFAULT 0;
-CREATE INDEX IF NOT EXISTS lost_details_by_id ON lost_details (id);
 
 -- That of the details of which the `rest` is left.
 ALTER TABLE erased_details ADD COLUMN IF NOT EXISTS ledger BIGINT NOT NULL DEFAULT 0;

@@ -9,8 +9,4 @@ CREATE TABLE erasure_times (customer TEXT PRIMARY KEY, close_time_ms INTEGER NOT
 CREATE INDEX erasure_times_by_time ON erasure_times (close_time_ms);
 CREATE TABLE erasure_bounds (customer TEXT NOT NULL, ledger INTEGER NOT NULL, last_entry INTEGER NOT NULL, PRIMARY KEY (customer, ledger)) STRICT;
 
-CREATE TABLE released_numbers (bucket INTEGER PRIMARY KEY, released_ms INTEGER NOT NULL) STRICT;
-ALTER TABLE lost_details ADD COLUMN since_ms INTEGER NOT NULL DEFAULT 0;
-CREATE INDEX lost_details_by_id ON lost_details (id);
-
 ALTER TABLE erased_details ADD COLUMN ledger INTEGER NOT NULL DEFAULT 0;

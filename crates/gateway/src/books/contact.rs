@@ -29,7 +29,6 @@ pub struct Contact {
 struct Shape {
     has_no_phone: bool,
     has_no_name: bool,
-    was_sent_again: bool,
 }
 
 impl Shape {
@@ -37,8 +36,7 @@ impl Shape {
         let number = u16::from_be_bytes([high, low]) % SHAPES;
         Shape {
             has_no_phone: number == 0,
-            has_no_name: matches!(number, 1 | 2),
-            was_sent_again: matches!(number, 2 | 3),
+            has_no_name: number == 1,
         }
     }
 }
@@ -82,23 +80,12 @@ impl Contact {
         }
     }
 
-    /// Whether the contact with that hash had no phone number.
-    pub(super) fn had_no_phone(hash: Hash) -> bool {
-        Shape::of(hash).has_no_phone
-    }
-
-    /// Whether the contact with that hash only took the place of one that a restore had lost.
-    pub(super) fn was_sent_again(hash: Hash) -> bool {
-        Shape::of(hash).was_sent_again
-    }
-
     /// For its `text`.
-    pub(super) fn draw_salt(&self, text: &str, is_sent_again: bool) -> Hash {
+    pub(super) fn draw_salt(&self, text: &str) -> Hash {
         let has_no_phone = self.phone.is_none() && !self.phone_lost;
         let shape = Shape {
             has_no_phone,
             has_no_name: !has_no_phone && self.name.is_none() && !self.name_lost,
-            was_sent_again: !has_no_phone && is_sent_again,
         };
         let mut salts = std::iter::repeat_with(|| Hash(rand::random()));
         (salts.find(|salt| Shape::of(details_hash(salt, text)) == shape)).expect("they never end")

@@ -11,7 +11,7 @@ use super::contact::Contact;
 use super::details;
 use super::details_row::DetailsRow;
 use super::kept::{Kept, Texts};
-use super::{Books, lost_tenure, tables};
+use super::{Books, tables};
 use crate::clock::now_ms;
 use crate::database::{Result, Session};
 use crate::error::{ApiError, ErrorCode, Reply};
@@ -77,6 +77,7 @@ impl Books {
         self.details.keep(row).await
     }
 
+    /// It counts from now, also in place of one that a restore has lost. Nothing is left to show that the two are the same.
     pub async fn keep_contact(
         &self,
         customer: &Text,
@@ -84,44 +85,12 @@ impl Books {
         as_of: u64,
     ) -> Reply<Hash> {
         let since_ms = now_ms().max(self.working.head().close_time_ms + 1);
-        self.keep_dated(customer, contact, as_of, since_ms, false)
-            .await
-    }
-
-    /// The same in place of what is `known`. Sending details again after a restore does not mean that the number has changed hands.
-    pub async fn replace_contact(
-        &self,
-        customer: &Text,
-        known: &Known,
-        new: &Contact,
-    ) -> Reply<Hash> {
-        let old = &known.contact;
-        let may_be_same = old.phone_lost || old.name_lost && old.phone == new.phone;
-        let gets_its_first = |row: &rows::Customer| {
-            new.phone.is_some() && row.profile.details.is_some_and(Contact::had_no_phone)
-        };
-        let Some(row) = known
-            .row
-            .as_ref()
-            .filter(|it| may_be_same && !gets_its_first(it))
-        else {
-            return self.keep_contact(customer, new, known.ledger).await;
-        };
-        let kept_ms = match old.has_lost_both() {
-            true => 0,
-            false => self.contact_since_ms(&row.profile).await?,
-        };
-        let phone = new.phone.as_deref().unwrap_or_default();
-        let (recorded_ms, released_ms) =
-            lost_tenure::times(&mut self.database.read().await?, customer, phone).await?;
-        let since_ms = kept_ms.max(recorded_ms);
-        match released_ms > since_ms {
-            true => self.keep_contact(customer, new, known.ledger).await,
-            false => {
-                self.keep_dated(customer, new, known.ledger, since_ms, true)
-                    .await
-            }
-        }
+        let mut dated = serde_json::json!(contact);
+        dated["since_ms"] = since_ms.into();
+        let text = dated.to_string();
+        let mut row = DetailsRow::new(customer, contact.draw_salt(&text), text, as_of);
+        row.phone.clone_from(&contact.phone);
+        self.details.keep(row).await
     }
 
     /// For a number that the customer is about to give up. The audit log may name the customer by it, and not say whose it was,
@@ -133,27 +102,6 @@ impl Books {
         let mut row = DetailsRow::new(customer, Hash(rand::random()), "{}".into(), as_of);
         row.phone = Some(phone.into());
         self.details.keep(row).await.map(drop)
-    }
-
-    async fn keep_dated(
-        &self,
-        customer: &Text,
-        contact: &Contact,
-        as_of: u64,
-        since_ms: u64,
-        is_sent_again: bool,
-    ) -> Reply<Hash> {
-        let mut dated = serde_json::json!(contact);
-        dated["since_ms"] = since_ms.into();
-        let text = dated.to_string();
-        let mut row = DetailsRow::new(
-            customer,
-            contact.draw_salt(&text, is_sent_again),
-            text,
-            as_of,
-        );
-        row.phone.clone_from(&contact.phone);
-        self.details.keep(row).await
     }
 
     pub async fn details(&self, hash: Hash) -> Reply<Kept> {

@@ -35,7 +35,6 @@ mod kept;
 mod loading;
 mod looking;
 mod lost_addresses;
-mod lost_tenure;
 mod memory;
 mod network;
 mod news;

@@ -15,7 +15,7 @@ use super::memory::Progress;
 use super::putting_back::PuttingBack;
 use super::tables::{decode, encode};
 use super::working::{Unsaved, WorkingSet};
-use super::{erasures, history, lost_tenure, tables};
+use super::{erasures, history, tables};
 use crate::database::{Database, DatabaseError, Result, Session, tallies};
 use crate::keys::Keys;
 
@@ -101,13 +101,11 @@ impl Saver {
             changes,
             posted,
             trust,
-            recorded_ms,
             ..
         } = &**unsaved;
         erasures::begin(session, &posted.erased).await?;
         write_rows(session, unsaved.clone()).await?;
         super::addresses::close_blocks(session, &changes.addresses).await?;
-        let released = lost_tenure::released(session, &changes.customers).await?;
         // Before an erased customer's name is deleted as replaced, so that it is noted as erased.
         erasures::erase(session, &posted.erased).await?;
         erasures::follow_deals(
@@ -118,7 +116,6 @@ impl Saver {
         )
         .await?;
         tables::follow(session, changes).await?;
-        lost_tenure::note(session, recorded_ms, released, head.close_time_ms).await?;
         super::remittances::follow(session, posted, &self.firm).await?;
         if let Some(trust) = trust {
             let params = vec![encode(trust).as_str().into()];

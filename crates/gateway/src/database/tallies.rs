@@ -25,7 +25,7 @@ const TABLES: &[(i64, &str)] = &[
     (1095, "erased_details"),
     (
         1120,
-        "spare_receipts spare_marks spares moved_entries owed_replays erasure_bounds erasure_times released_numbers",
+        "spare_receipts spare_marks spares moved_entries owed_replays erasure_bounds erasure_times",
     ),
     (
         1140,

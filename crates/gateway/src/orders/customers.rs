@@ -141,7 +141,7 @@ impl Orders {
         if *new != known.contact {
             profile.details = match *new == Contact::default() {
                 true => None,
-                false => Some(self.books.replace_contact(id, &known, new).await?),
+                false => Some(self.books.keep_contact(id, new, known.ledger).await?),
             };
         }
         Ok(profile)

@@ -337,7 +337,7 @@ impl Payees {
                 if let Some(held_ms) = announcement.and_then(|it| it.held_ms)
                     && self.books.contact_since_ms(&row.profile).await? > held_ms
                 {
-                    return Err(ErrorCode::Declined.because(format!("{payee} has changed hands, or its holder's name has changed, since the order was held")));
+                    return Err(ErrorCode::Declined.because(format!("{payee} may have changed hands since the order was held: its holder's number or name has been changed, or sent again after a loss")));
                 }
                 let (customer, details) = (row.profile.id.clone(), row.profile.details);
                 let premise = Premise::Details { customer, details };

@@ -3,16 +3,14 @@
 //! **Memory has every row that changed since the first head of its trail.** So a database at any head of the trail has the
 //! right value for each row that memory lacks, whichever gateway saved it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use trellis_books::rows::Head;
 use trellis_books::{Books as Rows, Posted, RowsNeeded, Tables};
-use trellis_ledger::Hash;
 
 use super::holders::Holders;
 use super::trail::{Step, Trail};
-use crate::books::details;
 use crate::books::memory::Trust;
 
 /// A row goes once this many others have been used without it, or at most twice as many. A payment takes six, so the rows of
@@ -27,8 +25,6 @@ pub struct Unsaved {
     pub changes: Tables,
     pub posted: Posted,
     pub trust: Option<Trust>,
-    /// The close time of the ledger that gave a customer each of its new details.
-    pub recorded_ms: BTreeMap<Hash, u64>,
 }
 
 /// How far the database is behind memory.
@@ -100,9 +96,7 @@ impl State {
     pub fn note_posting(&mut self, posted: Posted, trust: Option<Trust>) -> &Unsaved {
         self.head = self.rows.head.clone().into();
         let changes = self.rows.tables.take_changes();
-        let new = details::new_in(&changes.customers).into_iter();
         let unsaved = Unsaved {
-            recorded_ms: new.map(|it| (it, self.head.close_time_ms)).collect(),
             step: self.trail.push(&self.head),
             head: self.head.clone(),
             changes,
@@ -171,7 +165,6 @@ impl Unsaved {
     pub fn then(mut self, later: Unsaved) -> Unsaved {
         self.changes.add_changes(later.changes);
         self.posted.add(later.posted);
-        self.recorded_ms.extend(later.recorded_ms);
         Unsaved {
             step: later.step,
             head: later.head,
