@@ -6,8 +6,8 @@
 
 **The cause.** Whatever replaced lost details counted as the same details.
 
-**The fix.** While any details are lost, the books note when numbers are given up, under 24 bits of a hash. A number that was given up after the lost details were recorded has changed hands. See also [bug 309](bug-309-a-held-remittance-paid-the-next-holder.md).
+**The fix.** Details that are sent again count as a change. A first fix noted when numbers were given up, under 24 bits of a hash, and missed those whose holder's details were lost too.
 
-**What it costs.** Up to four statements in a save that changes customers.
+**What it costs.** See [bug 309](bug-309-a-held-remittance-paid-the-next-holder.md).
 
 **The test** is "a held remittance pays no new holder of its number…", in `tests/gateway/details_outlast_a_restore.test.js`.

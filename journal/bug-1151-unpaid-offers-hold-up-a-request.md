@@ -11,4 +11,4 @@
 **The cost.** Another payer still waits for the open authorization, which takes up to 5 s. Each twin keeps its own turns, so a partner that calls two can make that 10 s, and the payer may have to send its request again.
 
 **The test.** "a partner's unpaid offers" in `tests/gateway/remittances.test.js`. It makes ten offers a second, which before the fix kept the other payer out for the whole two minutes.
-A second test gives that payer only one request. It depends on a race, and may still fail.
+A second test gives that payer only one request. It depends on a race, so it is marked as one that may go either way.

@@ -4,8 +4,8 @@
 
 **How it shows.** A payee's firm has a copy on another database, which lacks a customer's details. The back end sends them again, unchanged, to the copy and then to the original. A held remittance to that number is then declined. No money moves.
 
-**The cause,** by a reading of the code. The copy's record has a new hash, so the original deletes its details, and notes their number as given up just then. When they come again, that counts as a change of hands.
+**The cause,** by a reading of the code. The copy's record has a new hash, so the original deletes its details. When they come again, that counts as a change, as after any loss. The refusal says that the number may have changed hands, and why.
 
-**What was weighed.** Nothing was built. Details that are sent again can have another number, so ignoring that note would let a held remittance pay a new holder (bug 309). Noting who gave the number up would tie an erased customer to 24 bits of its hash. Keeping the replaced details while their successor is lost is left to try.
+**What was weighed.** Nothing was built. Details that are sent again can have another number, so taking them for the same would let a held remittance pay a new holder (bug 309). Keeping the replaced details while their successor is lost is left to try.
 
 **The test** is in `tests/gateway/details_outlast_a_restore.test.js`, and is expected to fail.

@@ -12,10 +12,18 @@
 
 **Test.** `tests/gateway/the_right_payee.test.js`: "a held remittance is declined if its number changes hands meanwhile, and only then", and the next, for payouts.
 
-**After a restore.** The [spare copy](the-spare-copy.md) keeps the time. If that is lost too, the firm sends the details again. Counting that as a change of hands declined an approved payout's rows wrongly in the campaign of restores, and giving it no time paid new holders.
-So such details get the time of the ledger that recorded the lost ones, or the present one if the books have seen the number given up since (bug 1003). Their hash says that they were sent again, so a second restore does not take them for a change.
+**After a restore.** The [spare copy](the-spare-copy.md) keeps the time. If that is lost too, the firm sends the details again, and nothing is left to show that they are the same. We tried three ways to date them:
 
-A lost contact's hash also says if it had no number, so a customer's first number counts as new.
+| Their time | What came of it |
+| --- | --- |
+| None | New holders were paid |
+| That of the ledger which recorded the lost ones, unless the books have seen the number given up since (bug 1003) | A new holder who had another number was still paid, if both holders' details were lost and the number moved only as they were sent again |
+| **The present, as for any change** | Chosen. No new holder is paid |
 
-**What has no fix.** With the copy lost, a new holder who had another number is still paid if both holders' details were lost and the number moves only as they are sent again, or if two such restores fall into one hold. The books, the ledger and the request are then the same as if it had always had this one. Only a trace of the number in the ledger could show that, and no erasure would reach it.
-The tests are in `tests/gateway/details_outlast_a_restore.test.js`, and the one for this case is expected to fail.
+We first rejected the last, since it declined an approved payout's rows in the campaign of restores, and listed what was left as a limit. But the books, the ledger and the request are the same whether the number has moved or not. So a gateway that pays the honest case
+also pays the stranger. Only a trace of the number in the ledger could tell them apart, and no erasure would reach it. The time is part of the details, so those that are already written decide as they did.
+
+**What that costs.** After a loss of both the database and the spare copy, an order to a number is `declined` if it was held before its payee's details were sent again, though the number may not have moved. So are such rows of a payout with an approver. They move no money, and must be ordered anew.
+The campaign of restores now allows that for just those rows.
+
+The tests are "a held remittance pays no new holder of its number…" in `tests/gateway/details_outlast_a_restore.test.js`. The last of them paid the new holder before.

@@ -8,7 +8,7 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Firm } from "./firms.js";
-import { frontOf, signerFor } from "./partner_firms.js";
+import { frontOf, relayTo, signerFor } from "./partner_firms.js";
 import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
 import { KES, Rival, USD, bytes, hex, randomHex } from "./rival.js";
 
@@ -22,7 +22,7 @@ const prepared = new Map();
 /** A far better price than any other desk's. */
 const bait = ({ price }, more) => ({ Ok: { nonce: randomHex(32), desk: "west", firm: "north", price, received: { asset: KES, units: 999_900 }, expires_ms: Date.now() + 60_000, tag: randomHex(32), ...more } });
 const ask = async (trade) => (await north.send("POST", "/v1/quotes", trade)).body;
-const remit = async ({ quote }, to = "bob") => (await north.send("POST", "/v1/remittances", { from: "ann", firm: "east", to, ...TRADE, quote }, { key: randomHex(8) })).body;
+const remit = async ({ quote }, to = "bob", key = randomHex(8)) => (await north.send("POST", "/v1/remittances", { from: "ann", firm: "east", to, ...TRADE, quote }, { key })).body;
 const desks = async () => (await north.call("GET", "/v1/desks")).desks;
 const passedOver = async () => (await desks()).filter((it) => it.passed_over_until_ms).map((it) => it.firm);
 const untilAllAreKnown = () => eventually("north has all prices", async () => (await desks()).filter(({ rates }) => rates.length).length === 3);
@@ -118,7 +118,8 @@ for (const [how, answer, blamed] of [["declines the trade", NO, ["west"]], ["say
     await Promise.all([north.ready(), untilAllAreKnown()]);
     Object.assign(west, { quote: bait, offer: () => answer });
     const [before, first] = [await north.balances("ann"), await quote()];
-    assert.deepEqual([first.desk, (await remit(first)).status, await north.balances("ann")], ["west", undefined, before]);
+    const reply = await eventually("a ledger has ended it", () => remit(first, "bob", `west-${blamed.length}`).then((it) => it.code !== "try_later" && it));
+    assert.deepEqual([first.desk, reply.status, await north.balances("ann")], ["west", undefined, before]);
     assert.deepEqual([(await quote()).desk, await passedOver()], ["south", blamed]);
   });
 }
@@ -128,4 +129,21 @@ test("a desk that was passed over is still passed over after a restart", async (
   north.gateways[0].start();
   await Promise.all([north.ready(), untilAllAreKnown()]);
   assert.ok((await passedOver()).includes("west"));
+});
+
+test("a desk that keeps to its quote is not blamed if the sender cannot hear what became of the trade (bug 1541)", { timeout: 300_000 }, async () => {
+  const { network } = north;
+  const link = await relayTo(site, network.nodes[0].api);
+  const create = (name, options) => new Firm(site, network, name, sqliteFile(site, `${name}-unheard`), { folder: `${name}-unheard`, ...options });
+  const [sender, desk] = [create("north", { nodes: [link.url] }), create("south", { remittances: 'desk_customer = "desk"' })];
+  const front = await frontOf(site, desk);
+  await Promise.all([sender.setUp([front]), desk.setUp([sender])]);
+  await Promise.all([sender.addCustomer("ann", {}, { USD: "10" }), desk.addCustomer("bob"), desk.addCustomer("desk", {}, { KES: "1000" })]);
+  await eventually("the desk has a price", () => desk.call("PUT", "/v1/rates/USD/KES", { rate: "100" }));
+  const { quote } = await sender.settle("/v1/quotes", { ...TRADE, desk: "south" });
+  let release;
+  // The offer is the first message that is encrypted.
+  front.handle = ({ message }, passOn) => (JSON.parse(message).private && (release ??= link.hold()), passOn());
+  const { body } = await sender.send("POST", "/v1/remittances", { from: "ann", firm: "south", to: "bob", ...TRADE, quote }, { key: "unheard" }).finally(() => release?.());
+  assert.deepEqual([body.retry, await sender.database.query("SELECT desk FROM desk_penalties")], [true, []]);
 });

@@ -69,6 +69,16 @@ test("a remittance with no quote gets the desk's present price at its first try,
   assert.equal(await received(), "110.00");
 });
 
+test("a payment of the firm's own request has its reference, also with a quote (bug 1540)", { timeout: 300_000 }, async () => {
+  const { qr } = await north.settle("/v1/payment-requests", { to: "bob", amount: "110", asset: "KES", reference: "bill 9" });
+  const { details } = await eventually("it is paid within a quote's life", async () => {
+    const { quote, amount } = await north.settle("/v1/quotes", { received_amount: "110", asset: "USD", payee_asset: "KES" });
+    const payment = await north.settle("/v1/payment-requests/pay", { from: "ann", qr, amount, asset: "USD", quote });
+    return payment.status === "confirmed" && payment;
+  });
+  assert.equal(details?.reference, "bill 9");
+});
+
 test("a desk sends each price ahead, so a remittance with no quote takes one message, however often the price changes", async () => {
   const create = (name, remittances) => new Firm(site, north.network, name, sqliteFile(site, `${name}-ahead`), { folder: `${name}-ahead`, remittances });
   const [sender, desk, port, asked] = [create("north", 'default_desk = "south"'), create("south", 'desk_customer = "desk"'), site.ports(1), []];
@@ -168,17 +178,16 @@ test("a partner's unpaid offers keep nobody else from paying a request", async (
   assert.equal(paid.status, "confirmed", paid.code);
 });
 
-knownBug(1151, test, { racy: true })("a partner's unpaid offers make nobody send a request twice", async () => {
+knownBug(1151, test, { racy: true })("a partner's unpaid offers make nobody send a request twice", { timeout: 300_000 }, async () => {
   const { id, qr } = await east.settle("/v1/payment-requests", { to: "bob", amount: "0.01", asset: "USD" });
   let isOver = false;
-  const offer = async () => linkTo(east).ask(await offerOf(east, announcement(id, { is_request: true })));
+  const offer = () => offerOf(east, announcement(id, { is_request: true })).then(linkTo(east).ask).catch(() => {});
   await offer();
   const offering = Array.from({ length: 8 }, async () => {
     while (!isOver) await offer();
   });
-  const { body } = await south.send("POST", "/v1/payment-requests/pay", { from: "ann", qr, amount: "0.01", asset: "USD" }, { key: id });
-  isOver = true;
-  await Promise.all(offering);
+  const paying = south.send("POST", "/v1/payment-requests/pay", { from: "ann", qr, amount: "0.01", asset: "USD" }, { key: id });
+  const [{ body }] = await Promise.all([paying.finally(() => (isOver = true)), ...offering]);
   assert.equal(body.status, "confirmed", body.code);
 });
 

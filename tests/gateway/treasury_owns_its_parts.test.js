@@ -4,9 +4,10 @@ import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { after, before, describe, test } from "node:test";
 
+import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { outcome, speakAs } from "./partner_firms.js";
-import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
+import { Site, eventually, sqliteFile, startNetwork, trellis } from "./processes.js";
 import { CENT, randomHex } from "./rival.js";
 import { SETBACKS, loseSpare, whileStopped } from "./setbacks.js";
 
@@ -164,6 +165,22 @@ test("no redemption shows among the issuer's refusals", async () => {
   const before = await refusals();
   await heard(await place("redemption"));
   assert.deepEqual(await refusals(), before);
+});
+
+knownBug(1542, test)("a cancelled funding ends at the issuer, though the token that completed it is gone", { timeout: 600_000 }, async (t) => {
+  t.mock.method(issuer.receiver, "screen", ({ data }) => ({ verdict: data.amount === "29.00" ? "hold" : "allow" }));
+  const [settings, token] = [await readFile(issuer.config, "utf8"), (await trellis("gateway", "token", issuer.config, "clerk", "treasury")).trim()];
+  const hasClerk = async () => (await trellis("gateway", "records", issuer.config)).split("\n").findLast((line) => line.includes('"policy"')).includes('"clerk"');
+  await restartWith(await readFile(issuer.config, "utf8"));
+  await eventually("the log has the token", hasClerk);
+  const order = await place("funding", { amount: "29" });
+  const { id } = await issuer.settle(`${ORDERS}/${(await heard(order)).id}/complete`, { note: "FT7" }, { token });
+  await issuer.receiver.expect("review.held", (it) => it.proposal.amount === "29.00");
+  await restartWith(settings);
+  await eventually("the log has revoked it", async () => !(await hasClerk()));
+  await act(firm, order, "cancel");
+  const isCancelled = async () => (await issuer.call("GET", `${ORDERS}/${id}`)).status === "cancelled";
+  assert.ok(await eventually("it is cancelled", isCancelled, 5_000).catch(() => false), "it is still paying");
 });
 
 test("a remittance to a customer who later becomes the reserve cannot be claimed as a redemption", async (t) => {
