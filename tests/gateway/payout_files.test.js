@@ -28,6 +28,7 @@ for (const [what, csv, cause] of [
   ["a comma in an amount with its currency", "to,amount,note\nana,1, 200 USD,\n", /^line 2: 1,200 USD may be one amount/],
   ["a comma in an amount whose currency ends its line", "to,amount,note\nana,1,200.00 USD\nben,1,200.-\ncy,12,50 $\n", /^line 2: .* Also bad: line 3, 4$/],
   ["a comma in an amount that makes up for a missing note", "to,note,amount\nana,1,200.00\nben,12,50\ncy,$1,200\nana,USD 1,200.00\n", /^line 2: 1,200.00 may be one amount.* Also bad: line 3, 4, 5$/],
+  ["such an amount after a sign or any spelling of its currency", "to,note,amount\nana,US$1,200.00\nben,usd 1,200.00\ncy,-1,200.00\nana,USh. 1,200\n", /^line 2: US\$1,200.00 may be one amount.* Also bad: line 3, 4, 5$/],
   ["a comma in a note before an empty cell", "to,amount,note,reference\nana,5.00,May,r1\nben,5.00,May, June,\n", /^line 3: it has 5 cells and line 2 has 4/],
   ["ditto marks in the last column", 'to,amount,note\nana,10,January\nben,20,"\ncy,30,"\n', /^line 3: .* ditto mark/],
   ["ditto marks in the first column", 'note;to;amount\r\nJanuary;ana;10\r\n";ben;20\r\n";cy;30\r\n', /^line 3: .* ditto mark/],
@@ -49,6 +50,7 @@ test("a file that has only one reading is paid", async () => {
     "to,amount,reference,note\nana,1200,20270041,\nben,12.5000,,\n",
     "to,amount,note\nana,1200,160 hours\nben,12.50,2 hours\n",
     'to,note,amount\nana,"1",200.00\nben,week 1,900.00\nana,20270041,100.00\nben,17,12.50\n',
+    "to,reference,amount\nana,r1,200.00\nben,#2,900.00\nana,May 1,100.00\nben,US$,12.50\n",
     "to;amount;reference\nana;1200;17\nben;12.50;18\n",
     'to,amount,note\nana,1200.000,"May, June\n"\nben,12.50,""\n',
   ]) {

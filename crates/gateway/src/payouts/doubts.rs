@@ -7,6 +7,8 @@ use crate::typed::{THOUSANDS_DIGITS, doubt_point};
 
 /// People write these even for an asset that has none.
 const CENT_DIGITS: u8 = 2;
+/// As in `KShs`.
+const CURRENCY_LETTERS: usize = 4;
 /// The gateway gives an originator a pseudonym of this length as its account number.
 const PSEUDONYM_DIGITS: usize = 32;
 
@@ -36,15 +38,26 @@ fn is_number(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit())
 }
 
+/// A sign, a currency or nothing, as in `-`, `US$`, `usd` or `KSh` for KES. Other words begin notes, such as `week 1`.
+fn may_lead_an_amount(prefix: &str, code: &str) -> bool {
+    let is_symbol = |it: char| it == '$' || !(it.is_ascii() || it.is_alphanumeric());
+    let word = prefix.trim_matches(|it| is_symbol(it) || "+-(. ".contains(it));
+    let is_short = word.len() <= CURRENCY_LETTERS && word.chars().all(char::is_alphabetic);
+    let initial = |text: &str| text.chars().next().map(|it| it.to_ascii_uppercase());
+    let abbreviates_code = word.len() > 1 && initial(word) == initial(code);
+    word.is_empty()
+        || word.eq_ignore_ascii_case(code)
+        || is_short && (prefix.contains(is_symbol) || abbreviates_code)
+}
+
 /// A row that lacks a cell still fills all columns if a comma splits its amount, whose first part then passes for that cell.
 fn doubt_comma_before(row: &Row, place: usize, code: &str, decimals: u8) -> Option<String> {
     let earlier = place.checked_sub(1)?;
     let (before, amount) = (&row.cells[earlier], row.after_comma(earlier)?);
-    let is_currency =
-        |it: char| matches!(it, '$' | ' ') || !(it.is_ascii() || it.is_alphanumeric());
-    let start = before
-        .trim_start_matches(code)
-        .trim_start_matches(is_currency);
+    let (prefix, start) = before.split_at(before.find(|it: char| it.is_ascii_digit())?);
+    if !may_lead_an_amount(prefix, code) {
+        return None;
+    }
     let (whole, group) = (amount.split('.').next()?, usize::from(THOUSANDS_DIGITS));
     let may_be_thousands = is_number(start) && start.len() <= group && whole.len() == group;
     let may_be_cents = is_number(&start.replace(['.', ' '], ""))
