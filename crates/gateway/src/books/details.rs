@@ -235,6 +235,6 @@ pub async fn follow_profiles(session: &mut Session, customers: &Table<Customer>)
     session.delete(LOST_CUSTOMER, changed).await?;
     session.delete(DETAILS_ID, replaced).await?;
     let sql = format!("INSERT INTO lost_details (customer, id) SELECT customer, id FROM given
-        WHERE NOT EXISTS (SELECT 1 FROM personal_details WHERE id = given.id AND {}) ON CONFLICT (customer) DO UPDATE SET id = excluded.id, since_ms = 0", Contact::KNOWS_BOTH);
+        WHERE NOT EXISTS (SELECT 1 FROM personal_details WHERE id = given.id AND {}) ON CONFLICT (customer) DO UPDATE SET id = excluded.id", Contact::KNOWS_BOTH);
     session.execute_given(LOST_CUSTOMER.table, &new, &sql).await
 }
