@@ -138,7 +138,7 @@ test("a desk that keeps to its quote is not blamed if the sender cannot hear wha
   const [sender, desk] = [create("north", { nodes: [link.url] }), create("south", { remittances: 'desk_customer = "desk"' })];
   const front = await frontOf(site, desk);
   await Promise.all([sender.setUp([front]), desk.setUp([sender])]);
-  await Promise.all([sender.addCustomer("ann", {}, { USD: "10" }), desk.addCustomer("bob"), desk.addCustomer("desk", {}, { KES: "1000" })]);
+  await Promise.all([sender.addCustomer("ann", {}, { USD: "10" }), desk.addCustomer("bob"), desk.addCustomer("desk", {}, { KES: "10000" })]);
   await eventually("the desk has a price", () => desk.call("PUT", "/v1/rates/USD/KES", { rate: "100" }));
   const { quote } = await sender.settle("/v1/quotes", { ...TRADE, desk: "south" });
   let release;
