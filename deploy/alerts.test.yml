@@ -32,8 +32,8 @@ tests:
 
   - interval: 1m
     input_series:
-      - { series: 'trellis_stage{stage="amnesia", job="trellis", instance="ailing"}', values: 1x30 }
-      - { series: 'trellis_stage{stage="amnesia", job="trellis", instance="well"}', values: 1 0x29 }
+      - { series: 'trellis_amnesia{job="trellis", instance="ailing"}', values: 1x30 }
+      - { series: 'trellis_amnesia{job="trellis", instance="well"}', values: 1 0x29 }
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="TrellisAmnesia", alertstate="firing"})
         eval_time: 25m

@@ -23,7 +23,7 @@ groups:
           summary: "The node has been starting or catching up for ten minutes. See `trellis status`."
 
       - alert: TrellisAmnesia
-        expr: trellis_stage{stage="amnesia"} == 1
+        expr: trellis_amnesia == 1
         for: 5m
         labels: { severity: page }
         annotations:

@@ -129,7 +129,15 @@ fn of_status(status: &Status) -> Registry {
         .catch_up
         .as_ref()
         .map_or(0, |catch_up| catch_up.target.saturating_sub(tip.sequence));
+    // One that the others need hears no quorum, so it never gets past the first stage.
+    let has_amnesia =
+        status.stage == Stage::Amnesia || status.stage == Stage::Starting && status.has_lost_votes;
     for (name, help, value) in [
+        (
+            "amnesia",
+            "Whether this validator is silent because it may have forgotten its votes, and is not catching up",
+            f64::from(u8::from(has_amnesia)),
+        ),
         (
             "serving",
             "Whether the node answers clients",

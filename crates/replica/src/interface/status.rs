@@ -39,6 +39,8 @@ pub struct Status {
     pub snapshots: Vec<u64>,
     /// It signs nothing up to this slot.
     pub fence: u64,
+    /// Whether it is a validator that a loss of memory keeps from signing in the next slot, whatever its stage.
+    pub has_lost_votes: bool,
     /// Set if its vote journal shows that it had closed ledgers after its tip, up to this one at least.
     pub lost_up_to: Option<u64>,
     /// Nodes that it has a link with.

@@ -382,6 +382,8 @@ impl Replica {
                     .map(|it| it.header.sequence),
             ),
             fence: self.consensus.journal().fence(),
+            has_lost_votes: membership.is_validator()
+                && self.consensus.journal().is_silent_after(view.tip()),
             lost_up_to: self.consensus.journal().lost_up_to(view.tip()),
             linked: roster.names(&view.peers.linked()),
             silent: roster.names(&self.liveness.silent(view)),
