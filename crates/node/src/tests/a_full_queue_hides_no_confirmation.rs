@@ -1,6 +1,5 @@
 //! A payment that finds the API's queue full never reaches the replica, yet its answer must be true of the ledger that it names.
 
-use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, thread};
@@ -11,7 +10,7 @@ use trellis_client::Client;
 use trellis_client::api::{MAX_SUBMIT_PAYMENTS, PaymentStatus};
 use trellis_ledger::Output;
 
-use super::alone::{found_alone_with, step_in};
+use super::alone::{found_alone_with, reserve_api_port, step_in};
 use super::key;
 use super::the_replica_waits_for_no_input::{PATIENCE, spend};
 use crate::run;
@@ -41,8 +40,7 @@ async fn no_copy_in_a_flood_of_a_confirmed_payment_is_refused_as_of_a_later_ledg
         amount: 100,
     };
     let mut config = found_alone_with(root.path(), Some(coin));
-    let free = TcpListener::bind("127.0.0.1:0").and_then(|it| it.local_addr());
-    config.api.listen = free.unwrap();
+    let _port = reserve_api_port(&mut config);
     let node = Client::new(&format!("http://{}", config.api.listen)).unwrap();
     let (network, is_over) = (config.network, Arc::new(AtomicBool::new(false)));
     let for_node = is_over.clone();

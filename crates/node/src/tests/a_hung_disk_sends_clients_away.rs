@@ -1,5 +1,5 @@
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 
-use super::alone::{Call, found_alone, step_in};
+use super::alone::{Call, found_alone, reserve_api_port, step_in};
 use crate::run;
 
 /// The whole reply, or nothing while the node does not listen.
@@ -27,8 +27,11 @@ fn get(node: SocketAddr, path: &str) -> String {
 
 fn wait_for(node: SocketAddr, path: &str, text: &str) {
     let began = Instant::now();
-    while !get(node, path).contains(text) {
-        assert!(began.elapsed().as_secs() < 30, "{path} never said {text}");
+    while let reply = get(node, path)
+        && !reply.contains(text)
+    {
+        let has_time = began.elapsed().as_secs() < 30;
+        assert!(has_time, "{path} never said {text}, but {reply:?}");
         thread::sleep(Duration::from_millis(20));
     }
 }
@@ -43,8 +46,7 @@ fn tip(node: SocketAddr) -> u64 {
 fn it_says_so_everywhere_shows_nothing_new_and_goes_on_when_the_disk_does() {
     let root = tempfile::tempdir().unwrap();
     let mut config = found_alone(root.path());
-    let free = TcpListener::bind("127.0.0.1:0").and_then(|it| it.local_addr());
-    config.api.listen = free.unwrap();
+    let _port = reserve_api_port(&mut config);
     let (node, disk) = (
         config.api.listen,
         Arc::new((RwLock::new(()), AtomicBool::new(false))),
@@ -93,10 +95,8 @@ fn it_says_so_everywhere_shows_nothing_new_and_goes_on_when_the_disk_does() {
 fn clients_are_sent_away_even_if_the_replicas_own_thread_is_stuck_in_a_write() {
     let root = tempfile::tempdir().unwrap();
     let mut config = found_alone(root.path());
-    let node = TcpListener::bind("127.0.0.1:0")
-        .and_then(|it| it.local_addr())
-        .unwrap();
-    config.api.listen = node;
+    let _port = reserve_api_port(&mut config);
+    let node = config.api.listen;
     let (frozen, (stuck, is_stuck)) = (Arc::new(RwLock::new(())), std::sync::mpsc::channel());
     let disk = frozen.clone();
     let hooks = step_in(move |call| {

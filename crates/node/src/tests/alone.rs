@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use tokio::net::TcpSocket;
 use trellis_ledger::Output;
 use trellis_store::{Disk, File};
 
@@ -27,6 +28,16 @@ pub(super) fn found_alone_with(root: &Path, coin: Option<Output>) -> NodeConfig 
     let owner = key("solo-1").public();
     DataFolder::init(&config.data, config.network, owner, &genesis).unwrap();
     config
+}
+
+/// Gives the API a port that the test knows. The socket does not listen, but while it lives no other gets that port by chance.
+#[must_use]
+pub(super) fn reserve_api_port(config: &mut NodeConfig) -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(config.api.listen).unwrap();
+    config.api.listen = socket.local_addr().unwrap();
+    socket
 }
 
 #[derive(PartialEq)]
@@ -101,8 +112,8 @@ impl File for Watched<dyn File> {
         self.0.write_at(offset, bytes)
     }
 
+    /// No power is cut here. A real sync could be slow, and end after a test has made the disk hang.
     fn sync(&self) -> io::Result<()> {
-        (self.1)(Call::Sync)?;
-        self.0.sync()
+        (self.1)(Call::Sync)
     }
 }

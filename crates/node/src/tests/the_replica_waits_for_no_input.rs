@@ -1,6 +1,5 @@
 //! An input may have to come from the disk, and votes would wait while the replica's thread read it.
 
-use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -11,7 +10,7 @@ use trellis_client::Client;
 use trellis_client::api::PaymentStatus;
 use trellis_ledger::{Hash, OUTPUT_BYTES, Output, Payment, PaymentBuilder};
 
-use super::alone::{Call, found_alone_with, step_in};
+use super::alone::{Call, found_alone_with, reserve_api_port, step_in};
 use super::key;
 use crate::run;
 
@@ -51,8 +50,7 @@ async fn the_input_of_a_lone_payment_is_read_by_a_worker() {
         amount: 100,
     };
     let mut config = found_alone_with(root.path(), Some(coin));
-    let free = TcpListener::bind("127.0.0.1:0").and_then(|it| it.local_addr());
-    config.api.listen = free.unwrap();
+    let _port = reserve_api_port(&mut config);
     let node = Client::new(&format!("http://{}", config.api.listen)).unwrap();
     let disk = Arc::new((Mutex::new(Vec::new()), AtomicBool::new(false)));
     let (network, for_node) = (config.network, disk.clone());
