@@ -80,10 +80,15 @@ test("30 days after its notice, a quorum of admins frees the money of a firm who
   // North's admin key is "next" by now.
   async function pass(address, by, ...more) {
     await draft(address, by, "west,north,east", ...more);
-    for (const signer of [...["west", "next", "east"].map(admin), ...(more.length > 0 ? [key] : [])]) await trellis("account", "recovery", "sign", file, "--key", signer);
+    assert.match(await refusal(account("recovery", "send", file)), /yet to sign/);
+    for (const signer of [...["west", "next", "east"].map(admin), ...(more.length > 0 ? [key] : [])]) {
+      const shown = await trellis("account", "recovery", "sign", file, "--key", signer);
+      assert.ok(shown.includes(address) && shown.includes(more.length > 0 ? holder[1] : "gives notice"), shown);
+    }
     return account("recovery", "send", file);
   }
   assert.match(await refusal(draft(lost, "west", "west")), /quorum/);
+  for (const more of [[], holder]) assert.match(await refusal(draft(lost, "next", "north,east,south", ...more)), /sponsors the account/);
   await pass(lost, "west");
   await pass(running, "next");
   assert.match(await refusal(pass(lost, "west", ...holder)), /needs a notice/);

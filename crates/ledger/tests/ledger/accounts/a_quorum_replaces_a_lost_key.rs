@@ -17,20 +17,29 @@ fn at_protocol(protocol: u16) -> Network {
 }
 
 fn notice(net: &Network, signers: &[&str]) -> Payment {
+    notice_to(net, "north", signers)
+}
+
+fn notice_to(net: &Network, name: &str, signers: &[&str]) -> Payment {
     let (account, act) = (
-        net.address("north"),
-        Act::Append(Append::notice(net.account("north").basis())),
+        net.address(name),
+        Act::Append(Append::notice(net.account(name).basis())),
     );
     net.sign(Action { account, act }, signers)
+}
+
+/// The next ledger then closes `wait_ms` after the last.
+fn wait(net: &mut Network, wait_ms: u64) {
+    let close_time_ms = net.state().tip().close_time_ms + wait_ms - GAP_MS;
+    let proposal = net.state().propose(&key("east-1"), close_time_ms, &[]);
+    net.world.apply(proposal, Vec::new());
 }
 
 /// North's account has been silent since a notice, so that the next ledger closes `wait_ms` after that.
 fn after_notice(wait_ms: u64) -> Network {
     let mut net = at_protocol(3);
     assert!(net.takes(&notice(&net, &QUORUM[1..])));
-    let close_time_ms = net.state().tip().close_time_ms + wait_ms - GAP_MS;
-    let proposal = net.state().propose(&key("east-1"), close_time_ms, &[]);
-    net.world.apply(proposal, Vec::new());
+    wait(&mut net, wait_ms);
     net
 }
 
@@ -81,6 +90,20 @@ fn an_account_whose_sponsor_was_expelled_replaces_its_key_with_a_quorum() {
     );
     let replacement = net.sign(action(), &signers);
     assert!(net.takes(&replacement));
+}
+
+#[test]
+fn a_lost_key_whose_sponsor_was_expelled_needs_only_the_quorum_and_its_notice() {
+    let mut net = at_protocol(3);
+    net.pass(Change::Expel(vec!["south".into()]), &[]);
+    net.accept(&[]);
+    let signers = ["heir", "north", "east", "west"];
+    assert!(net.takes(&notice_to(&net, "south", &signers[1..])));
+    wait(&mut net, NOTICE_MS);
+    let action = || net.rekeying("south", 1, "heir", "north");
+    net.refuse(&net.sign(action(), &signers[..3]), Rejection::NoSponsor);
+    let recovery = net.sign(action(), &signers);
+    assert!(net.takes(&recovery));
 }
 
 #[test]
