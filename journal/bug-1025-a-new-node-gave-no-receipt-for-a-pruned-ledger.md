@@ -16,3 +16,4 @@ client had not asked for. A client with only the genesis cannot verify those, wh
 **What it costs.** One more thread, and a read of the archive for each such request. Each peer may have two waiting.
 
 **The tests.** In `tests/operating/a-snapshot-hides-no-change.test.js`, `a new node gets the seals of retired keys from a peer that has pruned them`. The last test there has no peer with the seals, and is still expected to fail.
+A node that catches up keeps the seals on the few ledgers by which it proves the rest, so one payment could have its receipt by chance. The test therefore asks for six, which are over 16 ledgers apart.

@@ -14,3 +14,4 @@
 And a node that meets no stopped one hears just what it hears in a plain stall, in which reads are promised.
 
 **The test.** `tests/operating/a-node-shows-only-the-present-chain.test.js`. Its case of a node that meets no stopped one is expected to fail.
+The fault is no race. Only a machine that stands still for 3 s can hide it, since the node then refuses reads for that reason. The test sees that in the node's log, and stages the stall again.

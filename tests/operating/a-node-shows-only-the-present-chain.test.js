@@ -95,14 +95,20 @@ test("in a network of four firms that need three", async (t) => {
     await untilFork("a-1", ["d-1"]);
   });
 
-  // A machine that stands still for 3 s has the node refuse reads for that reason.
-  await knownBug(545, t.test.bind(t), { racy: true })("a stalled node that meets no stopped one shows nothing of its chain", async () => {
-    await it.kill(...all);
-    quorum.forEach((name) => copy(`unaware-${name}`, it.nodes[name].dir));
-    await runUntil(quorum, applied);
-    await it.kill("b-1", "c-1");
-    await eventually("it has stalled", async () => (await it.info("a-1")).slot?.open_ms > 5_000);
-    assert.ok(!(await comesTrue(async () => (await it.get("a-1", "/v1/ledgers/latest")).header)));
+  await t.test("a stalled node that meets no stopped one", { timeout: 600_000 }, async (t) => {
+    const jumps = () => it.log("a-1").split("the clock has jumped").length;
+    let showsItsChain, jumpsBefore;
+    // If the machine stands still for 3 s, the node refuses reads for that reason. The stall is then staged again.
+    do {
+      await it.kill(...all);
+      quorum.forEach((name) => copy(`unaware-${name}`, it.nodes[name].dir));
+      jumpsBefore = jumps();
+      await runUntil(quorum, applied);
+      await it.kill("b-1", "c-1");
+      await eventually("it has stalled", async () => (await it.info("a-1")).slot?.open_ms > 5_000);
+      showsItsChain = await comesTrue(async () => (await it.get("a-1", "/v1/ledgers/latest")).header);
+    } while (!showsItsChain && jumps() > jumpsBefore);
+    await knownBug(545, t.test.bind(t))("shows nothing of its chain", () => assert.ok(!showsItsChain, "it shows its last ledger"));
   });
 });
 

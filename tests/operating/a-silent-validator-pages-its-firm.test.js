@@ -10,7 +10,7 @@ const rules = readFileSync(new URL("../../deploy/alerts.yml", import.meta.url), 
 const [, series] = rules.match(/alert: TrellisAmnesia\s+expr: (\S+) == 1\n/);
 
 test("the alert for amnesia holds while the others need the validator that lost its disk", { timeout: 600_000 }, async (t) => {
-  const it = await Firms.found(t, 48, allNeed(3, ["a", "b", "c", "d"]));
+  const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]));
   /** The value that the rule compares with 1, or nothing while the node does not answer. */
   const valueAt = async (name) => {
     const text = await fetch(`${it.url(name)}/metrics`).then((reply) => reply.text(), () => "");

@@ -23,14 +23,14 @@ test("in a network that makes a snapshot every 20 ledgers", async (t) => {
     const { ledger } = await it.pay();
     it.configure("e-1", (text) => text.replace(/^location = .*/m, ""));
     await eventually("later snapshots are made", async () => (await it.info("a-1")).applied > ledger + 80);
-    // A node is free to replay instead, if no snapshot is proved in time.
-    await eventually("it has started from one", async () => {
+    // A node is free to replay instead, if no snapshot is proved within 2 s.
+    for (let tries = 0; !it.log("e-1").includes("installing a snapshot"); tries++) {
+      assert.ok(tries < 3, "it has replayed three times in a row");
       await it.kill("e-1");
       it.remove("e-1", "data");
       it.start("e-1");
       await it.untilVoting("e-1");
-      return it.log("e-1").includes("installing a snapshot");
-    });
+    }
     await it.kill("a-1", "b-1", "c-1", "d-1");
     const reply = await it.get("e-1", "/v1/trust/changes");
     it.start("a-1", "b-1", "c-1", "d-1");
@@ -79,12 +79,30 @@ test("a new node gets the seals of retired keys from a peer that has pruned them
   assert.equal(again.trust_map, first.trust_map);
 });
 
-// A node may happen to get those seals while it catches up.
-knownBug(1025, test, { racy: true })("a node that cannot get the seals of retired keys still gives a receipt", async (t) => {
+test("once all nodes that held the seals of retired keys are gone", { timeout: 600_000 }, async (t) => {
   const it = await Firms.found(t, allNeed(3, ["a", "b", "c", "d"]), { ledgerMs: 100 });
-  const { id, ledger } = await it.pay();
+  // A node that catches up gets the seals on the few ledgers by which it proves the rest, and any one may be among those.
+  for (let left = 6; left > 0; left--) {
+    const { ledger } = await it.pay();
+    await eventually("ledgers close", async () => (await it.info("a-1")).applied > ledger + 16);
+  }
+  const { trust_map } = (await it.info("a-1")).tip;
   for (const firm of ["b", "c", "d"]) await it.replaceKey(firm, `${firm}-1`, `${firm}-1`, `${firm}-new`, "a-1");
   await it.kill("a-1");
-  const reply = await it.get("d-new", `/v1/payments/${id}/receipt?ledger=${ledger}`);
-  assert.ok(reply.receipt, reply.message);
+  const replies = await Promise.all(
+    it.confirmed.map(async ({ id, ledger }) => {
+      let reply;
+      const ask = async () => (reply = await it.get("d-new", `/v1/payments/${id}/receipt?ledger=${ledger}`));
+      await eventually("it has looked for the seals", async () => (await ask()).receipt ?? /too few seals/.test(reply.message));
+      return reply;
+    }),
+  );
+
+  await t.test("a node gives no receipt under a map that the client did not ask for", () => {
+    for (const reply of replies) assert.equal(reply.trust_map ?? reply.code, reply.receipt ? trust_map : "try_later");
+  });
+
+  await knownBug(1025, t.test.bind(t))("a node still gives every receipt", () => {
+    for (const reply of replies) assert.ok(reply.receipt, reply.message);
+  });
 });
