@@ -73,6 +73,14 @@ test("after a restart that gave up ledgers", { timeout: 600_000 }, async (t) => 
     });
   });
 
+  await t.test("a wallet that lacks the restart, and whose second node is gone, still pays", { timeout: 120_000 }, async (t) => {
+    const payer = Key.generate();
+    await it.ok(`wallet issue mint ${payer.address} 1 USD`);
+    const unaware = await Network.connect({ network: it.network, nodes: [it.url("a-1"), it.url("c-1")], firm: "a" });
+    t.after(() => unaware.close());
+    assert.equal((await (await Wallet.open(unaware, payer, memoryJournal())).pay("tea", order(stall, 1n))).status, "confirmed");
+  });
+
   await t.test("a wallet that was given another plan for the same map and survivors follows none", async () => {
     const other = { ...restarts[0], gone: ["c"] };
     const { network } = await openSdk([other], undefined, memoryJournal(), null);
