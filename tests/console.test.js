@@ -21,7 +21,7 @@ let devnet, browser, paid;
 
 before(async () => {
   devnet = await startDevnet();
-  browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
+  browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium", handleSIGTERM: false });
   await devnet.wallet("pay", "alice", "desk", "1234.56", "USD", "--reference", MARKUP);
   paid = await devnet.wallet("pay", "alice", "bob", "12.50", "USD", "--reference", "invoice 7");
 });

@@ -17,7 +17,8 @@ const QUIET = ["--disable-gpu", "--disable-quic", "--no-first-run", "--disable-b
 /** Playwright turns the back/forward cache off, unless it is told not to. */
 export async function launchBrowser(site, { hasCache = false } = {}) {
   const ignoreDefaultArgs = hasCache ? ["--disable-back-forward-cache"] : [];
-  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium", args: QUIET, ignoreDefaultArgs });
+  // Playwright would catch the signal by which the runner ends a file that has timed out.
+  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium", args: QUIET, ignoreDefaultArgs, handleSIGTERM: false });
   site.onClose(() => browser.close());
   return browser;
 }
