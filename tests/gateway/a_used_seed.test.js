@@ -90,8 +90,12 @@ test("one who is created while no node gives its history is checked once a node 
 
 test("an import sweeps although every node has forgotten its old history (bug 1521)", { timeout: 600_000 }, async () => {
   const node = await LyingNode.before(site, network.nodes.find(({ name }) => name === "north-w1"));
-  node.lie = { unasked: { history: () => ({ status: 404, body: { code: "no_index", message: "It is forgotten.", retry: true } }) } };
   const { firm } = await firmWithAPast("south", { nodes: [node.url], folder: "forgetful" });
+  const { address: account } = await firm.account();
+  assert.ok(account);
+  // Such a node answers as before for an account, which has no history.
+  const forgotten = { status: 404, body: { code: "no_index", message: "It is forgotten.", retry: true } };
+  node.lie = { unasked: { history: (path) => !path.includes(account) && forgotten } };
   await writeFile(join(firm.dir, "saver.csv"), "id\nsaver\n");
   await trellis("gateway", "import", firm.config, join(firm.dir, "saver.csv"), "--sweep");
   await eventually("it is credited", async () => (await firm.balances("saver")).USD === "1.30");

@@ -14,7 +14,7 @@ const inJson = (change) => (bytes) => {
 const ahead = { latest: inJson(({ header }) => (header.sequence += 1_000)) };
 
 /** Each may replace the body of a reply, by the last word of its path. `gapMs` is the time between streamed ledgers.
- * Those under `unasked` give a status and a body, in place of asking the node.
+ * Those under `unasked` get the path, and may give a status and a body in place of asking the node.
  * All claim to be ahead, so that a gateway reads from them. */
 export const LIES = {
   ahead: { ...ahead, "sealed-accounts": inJson(({ sealed }) => (sealed.header.sequence += 1_000)) },
@@ -39,7 +39,7 @@ export class LyingNode {
 
   async #relay(node, request, reply) {
     const route = request.url.split("?")[0].split("/").at(-1);
-    const own = this.lie.unasked?.[route]?.();
+    const own = this.lie.unasked?.[route]?.(request.url);
     if (own) return reply.writeHead(own.status, { "content-type": "application/json" }).end(JSON.stringify(own.body));
     const [body, abort] = [request.method === "POST" ? await buffer(request) : undefined, new AbortController()];
     reply.on("close", () => abort.abort());

@@ -140,8 +140,14 @@ impl ForgottenKeys {
 
     /// Indexes with a budget forget their oldest ledgers for good. A node that does not answer may still have them.
     async fn no_node_keeps_history(&self) -> bool {
-        let any = self.books.address();
-        let probes = join_all(self.clients.iter().map(|it| it.history(&any, None, 1))).await;
+        // Not the account's, of which nodes keep no history at all.
+        let any = self.books.seeds().addresses("anyone")[0];
+        let probes = join_all(
+            self.clients
+                .iter()
+                .map(|it| it.history_after(&any, None, 1)),
+        )
+        .await;
         (probes.iter())
             .all(|it| matches!(it, Err(error) if error.code() == Some(api::ErrorCode::NoIndex)))
     }
