@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use trellis_client::api::{AS_OF_HEADER, ErrorCode};
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Genesis, Hash, Header, Ledger, PublicKey, Seal};
-use trellis_replica::{History, MapHistory};
+use trellis_replica::{History, MapHistory, TryLater};
 use trellis_store::index::{IndexError, Reader};
 
 use super::access::Permit;
@@ -89,10 +89,14 @@ impl Api {
     }
 
     pub fn check_not_in_doubt(&self) -> Result<(), Failure> {
-        match self.handle.is_in_doubt() {
-            true => Err(Unavailable::NotServing.into()),
-            false => Ok(()),
+        if !self.handle.is_in_doubt() {
+            return Ok(());
         }
+        // The end of a doubt waits for a write, so it lasts for as long as the disk hangs.
+        Err(match self.handle.view().borrow().refusal {
+            Some(TryLater::SlowDisk) => Unavailable::SlowDisk.into(),
+            _ => Unavailable::NotServing.into(),
+        })
     }
 
     /// Whether the replica's thread responds. Strangers may ask, so one ping is sent at a time, and they share its outcome.

@@ -42,6 +42,32 @@ fn tip(node: SocketAddr) -> u64 {
     after[..after.find(',').unwrap()].parse().unwrap()
 }
 
+/// Those that do not fit a disk that hangs after the ledger `durable`.
+fn wrong_replies(node: SocketAddr, durable: u64) -> Vec<String> {
+    let lookup = format!("/v1/payments/{}?wait_ms=20000", "00".repeat(32));
+    let ahead = format!("/v1/ledgers/{}", durable + 1);
+    let (latest, applied) = (
+        format!("\"sequence\":{durable},"),
+        format!("\"applied\":{durable},"),
+    );
+    let expected = [
+        ("/ready", "503", true),
+        ("/health", "200 OK", true),
+        ("/v1/node", "\"slow_disk\":true", true),
+        ("/metrics", "trellis_slow_disk 1", true),
+        ("/v1/outputs/0", "disk is slow or has hung", true),
+        (&lookup, "\"reason\":\"stalled\"", true),
+        ("/v1/ledgers/latest", &latest, true),
+        (&ahead, "200 OK", false),
+        ("/v1/node", &applied, true),
+    ];
+    let wrong = expected.into_iter().filter_map(|(path, text, must_say)| {
+        let reply = get(node, path);
+        (reply.contains(text) != must_say).then(|| format!("{path}: {reply}"))
+    });
+    wrong.collect()
+}
+
 #[test]
 fn it_says_so_everywhere_shows_nothing_new_and_goes_on_when_the_disk_does() {
     let root = tempfile::tempdir().unwrap();
@@ -61,29 +87,18 @@ fn it_says_so_everywhere_shows_nothing_new_and_goes_on_when_the_disk_does() {
         }
     });
     let running = thread::spawn(move || run(config, hooks));
-    wait_for(node, "/ready", "200 OK");
+    // If the machine stands still for 3 s, the node refuses all reads until the hang is over. That hang is staged again.
+    let undisturbed = (0..3).find_map(|_| {
+        wait_for(node, "/ready", "200 OK");
+        let _hang = disk.0.write();
+        wait_for(node, "/ready", "disk is slow or has hung");
+        let durable = tip(node);
+        let faults = wrong_replies(node, durable);
+        (get(node, "/v1/node").contains("\"serving\":true")).then_some((durable, faults))
+    });
+    let (durable, faults) = undisturbed.expect("it does not serve while its disk hangs");
+    assert!(faults.is_empty(), "{faults:#?}");
 
-    let hang = disk.0.write();
-    wait_for(node, "/ready", "disk is slow or has hung");
-    let durable = tip(node);
-    let lookup = format!("/v1/payments/{}?wait_ms=20000", "00".repeat(32));
-    for (path, says) in [
-        ("/ready", "503"),
-        ("/health", "200 OK"),
-        ("/v1/node", "\"slow_disk\":true"),
-        ("/metrics", "trellis_slow_disk 1"),
-        ("/v1/outputs/0", "disk is slow or has hung"),
-        (&lookup, "\"reason\":\"stalled\""),
-        ("/v1/ledgers/latest", &format!("\"sequence\":{durable},")),
-    ] {
-        let reply = get(node, path);
-        assert!(reply.contains(says), "{path}: {reply}");
-    }
-    let ahead = get(node, &format!("/v1/ledgers/{}", durable + 1));
-    assert!(!ahead.contains("200 OK"), "{ahead}");
-    assert_eq!(tip(node), durable);
-
-    drop(hang);
     wait_for(node, "/ready", "200 OK");
     wait_for(node, &format!("/v1/ledgers/{}", durable + 1), "200 OK");
     disk.1.store(true, Ordering::Relaxed);
