@@ -255,6 +255,44 @@ fn laggards_that_need_each_other_catch_up_though_four_links_apart() {
     assert_laggards_catch_up_along([4, 3, 0, 1, 6]);
 }
 
+/// Machines 8 and 10 need each other, and 1 and 3 are watchers.
+#[test]
+#[should_panic(expected = "they stay behind")] // Expected to fail: bug 199.
+fn laggards_that_need_each_other_catch_up_through_two_watchers_in_a_row() {
+    let line = [8, 1, 3, 0, 2, 6, 10];
+    let top = NamedQuorumSet::of_firms(3, (0..4).map(|firm| format!("f{firm}")));
+    let members = vec![Member::Firm("f4".into()), Member::Group(top.clone())];
+    let mut firms = vec![(1, top); 4];
+    firms.push((3, NamedQuorumSet { need: 2, members }));
+    let graph = (0..4).fold(Graph::new("self-needing", firms), Graph::with_watcher);
+    play(never_resting(Plan::calm(0, graph)), |world| {
+        let cut = |is_cut: &dyn Fn(usize, usize) -> bool| {
+            let pairs = (0..11).flat_map(|a| (0..11).map(move |b| (a, b)));
+            let pairs = pairs.filter(|&(a, b)| a != b && is_cut(a, b)).collect();
+            Fault::Cut {
+                pairs,
+                noticed: false,
+            }
+        };
+        world.begin(crash(
+            (0..11).filter(|it| !line.contains(it)),
+            Aftermath::Synced,
+        ));
+        let apart = world.begin(cut(&|a, b| a.max(b) >= 8));
+        world.run_for(4_000)?;
+        world.end(apart);
+        world.begin(cut(&|a, b| {
+            !line.windows(2).any(|it| it == [a, b] || it == [b, a])
+        }));
+        let goal = Some(world.height());
+        assert!(
+            world.run_until(120_000, |it| it.tip_of(8) >= goal)?,
+            "they stay behind"
+        );
+        Ok(())
+    });
+}
+
 /// All are needed. Node 0 hears the hub, but reaches it only through node 1.
 #[test]
 fn a_node_behind_relays_takes_payments_though_every_slot_is_overdue() {
