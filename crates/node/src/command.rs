@@ -49,11 +49,11 @@ pub(crate) enum Command {
     Supplies(Reply<Vec<u64>>),
     /// The seals at hand on a ledger.
     Seals(u64, Reply<Vec<Seal>>),
-    /// Asks peers for more seals on a ledger, which was agreed under `roster`.
+    /// Asks peers for more seals on a ledger, which was agreed under `roster`. The reply is whether it did.
     RequestSeals {
         sequence: u64,
         roster: Arc<Roster>,
-        reply: Reply<()>,
+        reply: Reply<bool>,
     },
     /// The names of the validators that keep up with the ledgers.
     PresentValidators(Reply<Vec<String>>),

@@ -267,7 +267,7 @@ impl Handle {
         self.query(|reply| Command::Seals(sequence, reply)).await
     }
 
-    pub async fn request_seals(&self, sequence: u64, roster: Arc<Roster>) -> Served<()> {
+    pub async fn request_seals(&self, sequence: u64, roster: Arc<Roster>) -> Served<bool> {
         self.query(|reply| Command::RequestSeals {
             sequence,
             roster,

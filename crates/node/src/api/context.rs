@@ -29,6 +29,7 @@ use super::failure::Failure;
 use super::indexes::{Indexes, watchers};
 use super::media::JSON;
 use super::pending::{self, ConfirmationTimes};
+use super::seal_requests::SealRequests;
 use super::submit_queue::SubmitQueue;
 use crate::answer_queue::AnswerQueue;
 use crate::archive_readers::work_for_client;
@@ -53,6 +54,7 @@ pub(crate) struct Api {
     pub maps: Mutex<MapHistory>,
     pub margins: Arc<tokio::sync::Mutex<Option<CachedMargins>>>,
     pub verified_seals: VerifiedSeals,
+    pub seal_requests: SealRequests,
     pub receipt_makers: ReceiptMakers,
     pub budgets: Budgets,
     workers: Arc<Semaphore>,
@@ -75,6 +77,7 @@ impl Api {
             maps: Mutex::new(MapHistory::new(handle.history().clone())),
             margins: Default::default(),
             verified_seals: VerifiedSeals::default(),
+            seal_requests: SealRequests::default(),
             receipt_makers: ReceiptMakers::default(),
             budgets,
             workers: Arc::new(Semaphore::new(MAX_WORKERS)),

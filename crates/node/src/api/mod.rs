@@ -35,6 +35,7 @@ mod pending;
 mod reply;
 mod retry_classifier;
 mod routes;
+mod seal_requests;
 mod seals;
 mod signature_checks;
 mod submit_queue;

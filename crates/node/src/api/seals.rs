@@ -148,6 +148,7 @@ async fn gather<F: Future<Output = Result<bool, Failure>>>(
             .filter_map(|seal| roster.validator(&seal.signer));
         let sealers: NodeSet = sealers.collect();
         if is_enough(sealers).await? {
+            api.seal_requests.note_answered(sequence);
             valid.retain(|seal| roster.validator(&seal.signer).is_some());
             return Ok(AsOf {
                 value: valid,
@@ -160,7 +161,12 @@ async fn gather<F: Future<Output = Result<bool, Failure>>>(
             );
             return Err(Failure::new(ErrorCode::TryLater, message));
         }
-        api.handle.request_seals(sequence, roster.clone()).await?;
+        let now = Instant::now().into_std();
+        if api.seal_requests.admit(sequence, now)
+            && !(api.handle.request_seals(sequence, roster.clone()).await?).value
+        {
+            api.seal_requests.withdraw(sequence, now);
+        }
         sleep(SEALS_GAP).await;
     }
 }

@@ -203,12 +203,16 @@ impl Replica {
     }
 
     /// For a client whose receipt lacks seals. `roster` is the map that the ledger was agreed under. It may do
-    /// nothing, so call it again for as long as they are lacking.
-    pub fn want_seals(&mut self, now: Now, sequence: u64, roster: Arc<Roster>) -> Result<(), Halt> {
+    /// nothing, and then returns false. Call it again for as long as they are lacking.
+    pub fn want_seals(
+        &mut self,
+        now: Now,
+        sequence: u64,
+        roster: Arc<Roster>,
+    ) -> Result<bool, Halt> {
         self.shared.set_time(now);
-        self.seals
-            .request_for_receipt(&mut self.shared.context(), sequence, roster);
-        Ok(())
+        let cx = &mut self.shared.context();
+        Ok(self.seals.request_for_receipt(cx, sequence, roster))
     }
 
     /// Takes on an edit, and sends it until a ledger has it. Submitting the same one again does no harm.

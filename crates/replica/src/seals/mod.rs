@@ -191,13 +191,21 @@ impl Seals {
         self.book.want(sequence);
     }
 
-    pub fn request_for_receipt(&mut self, cx: &mut Context, sequence: u64, roster: Arc<Roster>) {
-        if cx.now.steady_ms >= self.next_receipt_request_ms {
+    /// Returns whether it asked.
+    pub fn request_for_receipt(
+        &mut self,
+        cx: &mut Context,
+        sequence: u64,
+        roster: Arc<Roster>,
+    ) -> bool {
+        let is_due = cx.now.steady_ms >= self.next_receipt_request_ms;
+        if is_due {
             self.next_receipt_request_ms = cx.now.steady_ms + RECEIPT_REQUEST_GAP_MS;
             self.book.want_under(sequence, Some(roster));
             self.request(cx, sequence);
             self.request_from_outsiders(cx, sequence);
         }
+        is_due
     }
 
     /// A proof takes a quorum. Every quorum has one among the voters, whom we need not trust directly.

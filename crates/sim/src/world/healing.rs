@@ -279,7 +279,7 @@ impl World {
             let seals = replica.seals(sequence).and_then(|seals| {
                 replica
                     .want_seals(now, sequence, roster.clone())
-                    .map(|()| seals)
+                    .map(|_| seals)
             });
             if seals.is_ok_and(|seals| {
                 roster.convinces(

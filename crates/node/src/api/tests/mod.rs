@@ -1,3 +1,4 @@
 mod a_quick_refusal_reads_like_any_other;
 mod activity_keeps_one_day;
 mod retries_are_known_by_their_age;
+mod unanswered_requests_for_seals_slow_down;
