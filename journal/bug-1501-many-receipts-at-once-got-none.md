@@ -14,4 +14,5 @@ While no answers come, four requests leave in a second, which costs less than a 
 **What it costs, and what is left.** While clients wait for a dozen or more ledgers whose seals nobody has, all who need seals from peers share those four requests a second.
 `GET /v1/ledgers/{sequence}/seals?gather=true` still has only the limit of 50 a second, since the node cannot tell when that caller has enough. Gateways call it for one ledger at a time.
 
-**The tests.** `unanswered_requests_for_seals_slow_down`, among the node's own tests, holds the new part to those rates, so it could not be seen to fail first. With the fix, the script got all 1,002 receipts within 20 s.
+**The tests.** `unanswered_requests_for_seals_slow_down`, among the node's own tests, holds the new part to those rates, so it could not be seen to fail first. With the fix, the script got all 1,002 receipts within 20 s,
+and the run of the outside check that had failed three times out of three passed. Each was run once.

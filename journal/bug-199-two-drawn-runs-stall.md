@@ -20,4 +20,7 @@ Sending a lagging author's last statements to every partner was rejected. It bri
 The slow slots of seed 7304269 are not mended.
 
 **The case of the watchers has been staged.** With two watchers in a row between two laggards that need each other, one stayed at ledger 8 of 65 for two minutes. It caught up once the first relay also named the watchers that it does not hear.
-That change moves drawn runs, and has not been through their campaign, so it is not in yet.
+`laggards_that_need_each_other_catch_up_through_two_watchers_in_a_row` stages that, and is expected to fail.
+
+**Tried, and left out.** In `ask_further`, the first relay added all watchers but itself and its asker to the `unheard`, and asked only if some of those that it does not hear were validators. The staged test then passed, and so did the seeds 0 to 2049.
+But summaries then name watchers, which they never did, and drawn runs move. There was no time for a campaign of fresh seeds, or for the simulator's other tests.

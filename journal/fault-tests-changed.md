@@ -577,10 +577,10 @@ These verdicts are model-labelled. The reader wrote none of the changes, read th
 | `d407c3e8` | `best_quote` | A real desk that answers a comparison too late, since a front answers for it | Made in `f3b6b219`, which mends the cause and compares two real desks, though without syncs |
 | `d407c3e8` | `api`, with a lifetime of 120 s | A fault in the rule that a short lifetime lowers a quote's least life | Made in `ca9baec9` |
 | `f8a6e544`, `cd131a7e` | Bug 1151, in `remittances` | The bug's own symptom, that the first request fails. The payer now tries for 120 s, and the offers are paced | Keep the form with one request, and list the bug until that passes |
-| `f074f735` | The receipt of bug 1025, in `a-snapshot-hides-no-change` | Any wrong reply, since a `racy` mark passes either way. The old form expected a fallback that was taken out | Outside the mark, require `try_later` or the payment's own map |
-| `afd8ce72` | The start from a snapshot, in the same file | A node that seldom uses a snapshot, since it is wiped again until it does | Allow three tries |
-| `b1d297eb` | `lost_and_replaced_keys` | A recovery that the command drafts without the sponsor, sends unsigned, or signs without showing the new holder | Put the three assertions back |
-| `b1d297eb` | `a_quorum_replaces_a_lost_key` | That a lost key cannot be replaced once the sponsor is expelled. The present key now signs in that test | Add that case, after a notice |
+| `f074f735` | The receipt of bug 1025, in `a-snapshot-hides-no-change` | Any wrong reply, since a `racy` mark passes either way. The old form expected a fallback that was taken out | Made: the test is no longer `racy`, and outside the mark it requires `try_later` or the payment's own map |
+| `afd8ce72` | The start from a snapshot, in the same file | A node that seldom uses a snapshot, since it is wiped again until it does | Made: it allows three tries. One would fail by chance, since a node replays if no snapshot is proved within 2 s |
+| `b1d297eb` | `lost_and_replaced_keys` | A recovery that the command drafts without the sponsor, sends unsigned, or signs without showing the new holder | Made: the three assertions are back |
+| `b1d297eb` | `a_quorum_replaces_a_lost_key` | That a lost key cannot be replaced once the sponsor is expelled. The present key now signs in that test | Made: that case is back, after a notice |
 
 ### As strict or stricter
 
