@@ -8,4 +8,6 @@
 
 **The fix.** They do so only if the other firms have no quorum without them. Otherwise the wallet waits for a second node, or until it is given the restart. An only node's chain is still taken for the network.
 
+**The cost.** A wallet that lacks such a restart, and lists one survivor and one firm that is gone, gets no final answer until it is given the restart or a second survivor.
+
 **The test.** `tests/operating/a-wallet-pays-on-across-a-restart.test.js`, which failed before the fix.

@@ -8,4 +8,4 @@
 
 **The fix.** That node's answer counts as such a refusal.
 
-**The test.** `tests/operating/a-wallet-forgets-what-a-restart-gave-up.test.js`, which now has a timeout.
+**The test.** `tests/operating/a-wallet-forgets-what-a-restart-gave-up.test.js`, which now has a timeout. With the fix taken out, it runs into that.
