@@ -11,6 +11,7 @@
 **The cost.** A sponsored firm that gets a new account needs a new name.
 
 **What is left.** The sponsor still wins if it comes first: before the firm's first dealing with that partner, or after the partner has restored a backup from before it. Its gateway can also name the firm's real account. It then gets no money, but can look payees up, and hear or decline offers.
-To close those, the account's own key must vouch for the gateway's, and each gateway must follow its partners' keys on the ledger. That was not built.
+To close those, the account's own key must vouch for the gateway's, and each gateway must follow its partners' keys on the ledger. That was not built, since it changes the messages between gateways.
+A smaller mend was weighed: hear a sponsored firm only under the key that answers at its listed URL. It would shut out a firm whose twins are between two seeds, or that cannot be called just then, and would not stop a sponsor that has the URL.
 
 **The test.** `tests/gateway/a_sponsor_lies.test.js`. The first failed before, and the second is expected to fail.

@@ -8,14 +8,14 @@
 
 **Fix.** The [spare copy](the-spare-copy.md) keeps the name, so restored books do not ask for it. That is tested in `tests/gateway/details_outlast_a_restore.test.js`.
 
-The fault stays if the copy is lost too. For that, these mends were weighed, and none was built.
+The fault stays if the copy is lost too. For that, these mends were weighed. Only the second was built, and it was undone.
 
 | Mend | What stands against it |
 | --- | --- |
 | Record the name's hash when it comes | It takes a new kind of record, which an older twin cannot read |
-| Leave the name out after a restore | Every honest firm loses names that it must keep |
+| Leave the name out after a restore | The test of this bug then passed, but "a restored firm gets the details of remittances and refunds back" failed. Every honest firm would lose names that the travel rule makes it keep, which is worse |
 | Mark every name that is fetched again | A restored payment no longer reads as it did, also with an honest partner |
-| Send the payee's firm a keyed hash of the name, to keep and give back, and mark only names that lack it | The best of these. It doubles the questions for each such remittance, and adds a write at the payee's firm |
+| Send the payee's firm a keyed hash of the name, to keep and give back, and mark only names that lack it | The best of these. It doubles the questions for each such remittance, and adds a write at the payee's firm. Both firms must know the new message |
 
 Until then, a sender that gives a `beneficiary` is safe, since its own hash covers that.
 

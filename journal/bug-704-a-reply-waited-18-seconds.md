@@ -8,6 +8,6 @@
 
 **The fix.** After screening, the reply waits until 10 s after the request came, and for at least 3 s. Only the reply ends then. The order goes on for its full 10 s, or one that is slow to screen could never be decided on a slow network.
 
-**The cost.** A reply can still take 13 s, if screening takes all of its 10. Ending it at 10 s would turn each `held` after a silent screening service into `try_later`, also on a sound network. Nor does the last ledger's age tell a stall in time, since a resting network closes one only every 8 s. Neither was built.
+**The cost.** A reply can still take 13 s, if screening takes all of its 10. Ending it at 10 s would turn each `held` after a silent screening service into `try_later`, also on a sound network. Nor does the last ledger's age tell a stall in time, since a resting network closes one only every 8 s. Giving screening only 7 s would hold payments that a slow service allows today. None of these was built.
 
 **The test.** `tests/gateway/screened_payments.test.js`, which failed before. Its last test shows what is left, and is expected to fail.
