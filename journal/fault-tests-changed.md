@@ -573,8 +573,8 @@ These verdicts are model-labelled. The reader wrote none of the changes, read th
 
 | Commit | Test | What it no longer catches | The smallest repair |
 | --- | --- | --- | --- |
-| `d407c3e8` | `skipSyncs` in `databases`, `webhooks`, `slow_partners`, `a_partner_hangs` and `tutorial`, which had failed with slow syncs. Also in `lies_cost_little`, `decisions`, `directory`, `the_right_payee` and `partners_in_the_present`, which had not | More syncs on a timed path, such as the 5 s of a failover. A lease that is renewed late behind commits. Races whose window is a commit. It applies to the untimed tests of those files too | Skip syncs only where a probe finds the disk slow |
-| `d407c3e8` | `best_quote` | A real desk that answers a comparison too late, since a front answers for it | Made in `f3b6b219`, which mends the cause and compares two real desks, though without syncs |
+| `d407c3e8` | `skipSyncs` in `databases`, `webhooks`, `slow_partners`, `a_partner_hangs` and `tutorial`, which had failed with slow syncs. Also in `lies_cost_little`, `decisions`, `directory`, `the_right_payee` and `partners_in_the_present`, which had not | More syncs on a timed path, such as the 5 s of a failover. A lease that is renewed late behind commits. Races whose window is a commit. It applies to the untimed tests of those files too | Made in `4f785916`: they keep their syncs, and run alone |
+| `d407c3e8` | `best_quote` | A real desk that answers a comparison too late, since a front answers for it | Made in `f3b6b219`, which mends the cause and compares two real desks |
 | `d407c3e8` | `api`, with a lifetime of 120 s | A fault in the rule that a short lifetime lowers a quote's least life | Made in `ca9baec9` |
 | `f8a6e544`, `cd131a7e` | Bug 1151, in `remittances` | The bug's own symptom, that the first request fails. The payer now tries for 120 s, and the offers are paced | Keep the form with one request, and list the bug until that passes |
 | `f074f735` | The receipt of bug 1025, in `a-snapshot-hides-no-change` | Any wrong reply, since a `racy` mark passes either way. The old form expected a fallback that was taken out | Made: the test is no longer `racy`, and outside the mark it requires `try_later` or the payment's own map |

@@ -65,6 +65,14 @@ A network of `tests/operating` once found another network's node at one of its a
 run beside them, draws its own from 23,040 to 32,000. They now begin at 17,000. The gateway's tests begin at 19,000, so that forty of their blocks fit below the lab's.
 Two of the operating tests had also been given blocks that others had. No assertion changed.
 
+Forty blocks were not enough. A file kept each block until its process ended, and one run of CI reached port 23,202. Now a block is released with its site, and a range has an end: a test waits there for a free block, and fails after two minutes.
+The operating tests claim their blocks in the same way, so nobody chooses a number. `tests/gateway/ports.test.js` holds the rule.
+
+## A file that hangs
+
+One run of the operating tests hung for 109 minutes. Each file now has 20. Node's `--test-timeout` alone was not enough, as a file that hangs on purpose showed. The runner reports the timeout, but waits on for any process that has inherited the file's
+pipe, as devnets had. And Playwright catches the signal by which the runner ends a file. Devnets now have pipes of their own, and browsers leave that signal alone.
+
 ## Two programs that paid from one key
 
 `new books know of a freeze from before they began` failed on a slower machine, and in 2 of 6 runs on a busy one. The gateway had no part in it. The tests of that file share a network and run
@@ -102,18 +110,31 @@ A user could meet that too: it is [bug 1420](bug-1420-a-slow-ledger-cost-the-bes
 | --- | --- | --- | --- |
 | Three of `best_quote` | Syncs of 60 to 170 ms | As above | Each honest desk is first asked by name, and a front hands that very quote in to the comparison at once. No ledger or sync of a desk's is left within the comparison |
 | `a quote holds when the rate moves…` | The same, on both databases | Its quotes lasted 12 s, and had to outlast a change of rate and a remittance | They last 28 s. From 30 s on, the file would no longer reach the rule that shortens the least life of a quote |
-| `nor does a link that hangs spend a key…` | Syncs of 150 to 300 ms | Its transfer lasts 8 s, and is cancelled when half of what is left has gone. If the initiation and the cancellation each take 2.7 s, it lapses first, and `expired` is the right answer. With a lifetime above the 10 s of silence, the test would no longer reach that rule | `skipSyncs` |
-| `it pays within 5 s of a promotion…`, `twins pay through PgBouncer…` | Syncs of 60 to 170 ms, on a busy machine | Ledgers took longer than their limits | `skipSyncs` |
-| `a copy that has waited out another's transfer…` | The same | It got `try_later`, which is what a gateway says once 3 s without a ledger look like a stall | `skipSyncs` |
-| Webhooks `that a back end takes slowly each come once…` | The same | 64 of 301 came twice, as they may if a lease of 2.5 s is not renewed in time. That cause is inferred | `skipSyncs` |
-| The tutorial | The same | It has 120 s in all | `skipSyncs` |
-| `lies_cost_little`, `decisions`, `directory`, `the_right_payee`, `partners_in_the_present` | Reading | Each needs ledgers or commits within a limit of 1 to 10 s, which its first lines name | `skipSyncs` |
+| `nor does a link that hangs spend a key…` | Syncs of 150 to 300 ms | Its transfer lasts 8 s, and is cancelled when half of what is left has gone. If the initiation and the cancellation each take 2.7 s, it lapses first, and `expired` is the right answer. With a lifetime above the 10 s of silence, the test would no longer reach that rule | The step `timed` |
+| `it pays within 5 s of a promotion…`, `twins pay through PgBouncer…` | Syncs of 60 to 170 ms, on a busy machine | Ledgers took longer than their limits | The step `timed` |
+| `a copy that has waited out another's transfer…` | The same | It got `try_later`, which is what a gateway says once 3 s without a ledger look like a stall | The step `timed` |
+| Webhooks `that a back end takes slowly each come once…` | The same | 64 of 301 came twice, as they may if a lease of 2.5 s is not renewed in time. That cause is inferred | The step `timed` |
+| The tutorial | The same | It has 120 s in all | The step `timed` |
+| `lies_cost_little`, `decisions`, `directory`, `the_right_payee`, `partners_in_the_present` | Reading | Each needs ledgers or commits within a limit of 1 to 10 s, which its first lines name | The step `timed` |
 | All of `lost_and_replaced_keys` | A fresh checkout | It imported a helper of the wallets' tests, and with it `sdk/dist`, which only other lanes build. Three steps also rebuilt that folder while others read it | The helper has a file of its own, and the SDK is built once |
 | Any, with "the devnet ended before it had started" | Dozens of files at once | A block of ports counted as free if its first port was, so every later file chose the same spoilt block | A block in which anything listens is passed over |
 | Four that count a partner's allowance | Reading | The count begins anew at midnight | They wait for the next day if this one is nearly over |
 
-`skipSyncs` runs a file's programs under `eatmydata`. A killed process loses nothing that it has written, synced or not, and none of these tests cuts the power, so no assertion or limit changed.
-It takes the disk out of their timing, but not the processor: they can still fail on a machine that gives a process no time for seconds. The campaigns of faults keep their syncs.
+### Timed tests run alone
+
+At first those files ran under `eatmydata`, which skips every sync. An independent reader [judged that looser](fault-tests-changed.md): a promise such as the 5 s of a failover no longer included the disk.
+Skipping syncs only where a probe finds the disk slow would miss bursts. So the eleven files keep their syncs, and run in the step `timed`, two at a time, before the lanes open. No limit or assertion changed.
+
+We ran them on four cores of a machine with a load average of 40 to 85. The step took 300 s there.
+
+| Added to each sync | Runs | Result | A failover, of its 5 s |
+| --- | --- | --- | --- |
+| Nothing | 3 | All pass | 0.4 to 1.8 s |
+| 2 to 8 ms | 1 | All pass | 0.6 and 2.0 s |
+| 5 to 40 ms, and 150 to 400 ms for one in fifty | 1 | All pass | 1.1 and 2.3 s |
+| 40 to 80 ms | 1, of seven files | `lies_cost_little` fails: a payment took 1.7 s of its 1 s, and no round ended within 0.6 s. So it has the least margin | |
+
+Webhooks that come twice on a slow disk break no promise: [they may](../docs/gateway/webhooks.md#delivery), under one id. Their test demands more than that.
 
 ### A campaign that gave up waiting until "north has nothing pending"
 
@@ -124,4 +145,12 @@ A gateway gives up after 10 s and connects anew, so once turns take 80 ms, the q
 ### What is left
 
 With a load average of 600, or a disk that hangs, ledgers stop for over 10 s, and any test's first `PUT` can get `try_later`. We added no retries for that.
+
+Two failures were seen once each, at a load average above 100, and their gateways' logs were not kept.
+
+| Test | What it said | What we found |
+| --- | --- | --- |
+| `Back and Save does not end…` | "the database is unavailable" | With 50 to 250 ms added to each sync, another test of that file got this reply to a `PUT`. Its twins share one SQLite file, and the request had waited 6 s for the database. `try_later` is the documented answer, and the test does not retry |
+| `faults.test.js` | 20 or more reviews "left open", which "await the gateway" | **No cause.** Pauses between attempts end at 60 s, and the test waits 120 s, so those alone do not explain it. On two cores with 2 to 8 ms added to each sync, the queue was empty by the campaign's end. Two harsher runs failed earlier, in the harness: on one core it starved, and with 5 to 40 ms a sync its PostgreSQL was down or recovering for over two minutes |
+
 `campaign.js --spare 1` keeps the spare copies through restores. Its first run found [bug 1421](bug-1421-an-expired-remittance-got-its-payees-name.md).
