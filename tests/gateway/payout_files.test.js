@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
+import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { sendCsv, untilItIs } from "./payouts.js";
 import { Site, sqliteFile, startNetwork } from "./processes.js";
@@ -63,4 +64,8 @@ test("a file that has only one reading is paid", async () => {
 test("a key that has ordered a payout gives it for a doubtful file with the same rows", async () => {
   const { id } = await order("to;amount\nana;1.20\n", "kept");
   assert.equal((await order("to;amount\nana;1.200\n", "kept")).id, id);
+});
+
+knownBug(1543, test)("an amount that a comma splits after the name of any currency is refused", { timeout: 120_000 }, async () => {
+  assert.equal((await order("to,note,amount\nana,Rs 1,200.00\n")).code, "bad_request");
 });
