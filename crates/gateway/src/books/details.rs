@@ -44,7 +44,10 @@ impl Details {
         let write = async |database: Database, rows: Vec<DetailsRow>| {
             let hashes = Vec::from_iter(rows.iter().map(|row| row.id));
             let mut session = database.short_transaction().await?;
-            let spared = insert(&mut session, rows).await?;
+            let mut spared = insert(&mut session, rows).await?;
+            if spared.len() < hashes.len() {
+                spared.extend(note_kept_out(&mut session, &hashes).await?);
+            }
             database.commit_with_spare(session, &spared).await?;
             Ok(hashes)
         };
@@ -93,6 +96,24 @@ pub(super) async fn insert(
     let kept = kept_of(session, rows.iter().map(|it| it.id).collect()).await?;
     rows.retain(|it| kept.contains(&it.id));
     Ok(rows.into_iter().map(Spared::Details).collect())
+}
+
+/// Details that were read before an erasure, and written after it, count as erased. As lost ones, a partner would give them back.
+async fn note_kept_out(session: &mut Session, hashes: &[Hash]) -> Result<Vec<Spared>> {
+    let mut known = kept_of(session, hashes.into()).await?;
+    let erased: Vec<ErasedRow> = session.select(ERASED_ID, hashes.to_vec()).await?;
+    known.extend(erased.iter().map(|it| it.id));
+    let new = BTreeSet::from_iter(hashes.iter().filter(|it| !known.contains(it)));
+    let rows = Vec::from_iter(new.into_iter().map(|&id| ErasedRow {
+        id,
+        customer: None,
+        rest: None,
+        ledger: 0,
+    }));
+    session
+        .upsert(ERASED_ID.table, &rows, "ON CONFLICT DO NOTHING")
+        .await?;
+    Ok(rows.into_iter().map(Spared::Erased).collect())
 }
 
 /// A twin may have noted them as lost by now.
