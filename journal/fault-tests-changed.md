@@ -615,3 +615,23 @@ These verdicts are model-labelled. The reader wrote none of the changes, read th
 | 1062, 1120, 1127, 1128, and the stolen seed | Sound, given the promises of erasure and of rebuilding from the ledger |
 | 537 | Unsound. That reads go on in a stall is a choice, and refusing them would cost only availability |
 | 1146 | Sound |
+
+## The wallets' and operators' tests from `b1076c98` on, and changed tests from `303143b2` to `70899346`
+
+These verdicts are model-labelled. The reader wrote none of these changes and read their diffs. Files that are wholly new were not judged. `4f785916` is the reader's own, and is not judged here.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `formats_are_pinned` | One optional field more, `left_behind_by` | As strict |
+| `tests/wallets`: `users.js`, `faces.js`, `no_one_node_decides_an_answer`, `forgotten_history_stops_no_wallet`, `a_wallet_pays_what_it_was_asked…` | Cases and options were added, and `slowClock` moved | As strict or stricter |
+| `a-lost-reviews-id…`, `a-node-outlasts…`, `a-rebuild-loses-nothing-unsaid`, `a-wallet-goes-by-the-present-chain`, `a-wallet-pays-on-across-a-restart` | Cases were added or renamed | Stricter. The expected failure of bug 1321 would also be met by a wait that runs out |
+| `a-wallet-forgets-what-a-restart-gave-up` | Bug 1086 lost its mark. The case of bug 1092 moved to another file | The first is stricter. The second was **looser, and is restored**: the other file's wallets connect before a restart that gives up no ledgers |
+| `tests/operating/wallets.js` | `connect` may fail in a wallet that lacks a restart | **Slightly looser**, for two messages. That also covers a network that was never restarted. What the wallet then pays is judged as before |
+| `a-node-shows-only-the-present-chain`, `a-snapshot-hides-no-change` | Bugs 545 and 1025 are no longer `racy`. A snapshot has three tries, not any number | Stricter |
+| `lost_and_replaced_keys`, `a_quorum_replaces_a_lost_key`, bug 1151 in `remittances` | Lost assertions and cases are back | Stricter. That of bug 1151 is `racy`, so it passes either way |
+| `details_outlast_a_restore` | Split in two. An import must fail where it succeeded (bug 1065) | As strict: no test was lost |
+| Its plots of bug 309, and `campaign_payouts.js` | Without a spare copy, a payee whose details were sent again is `declined`, where it had to be paid. Such rows are left out of the 90% that must be paid | **Looser on progress, and stricter on safety.** The documents say so, and the excuse covers only that payee during that payout |
+| `best_quote` | A request is repeated while it gets `try_later` | **Slightly looser**: its first answer need not be final. Blame and balances are judged as before |
+| `a_hung_disk_sends_clients_away` | The hang is staged up to three times, if the node stopped serving | **Slightly looser**: a node that wrongly stops serving in some hangs would pass, since the test does not check that a pause was the cause. All nine replies are judged as before |
+| The node's `step_in` | Makes no real sync | As strict: those tests stage the disk's faults themselves, and hold no promise of time |
+| `a_used_seed`, `allowances`, `half_restored`, `payout_files`, `treasury_owns_its_parts`, `lying_node.js`, `firms.js`, `alerts.test.yml` | Additions, and a gauge's new name | As strict |
