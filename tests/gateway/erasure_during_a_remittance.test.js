@@ -3,10 +3,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { frontOf, gate } from "./partner_firms.js";
 import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
-import { whileStopped } from "./setbacks.js";
+import { SETBACKS, whileStopped } from "./setbacks.js";
 
 /** The erasure must be posted before the sender gives the desk up, which takes seconds. A round that misses this passes. */
 const ROUNDS = 2;
@@ -29,6 +30,10 @@ test("the partner gives back no name that was erased while a remittance waited (
   await Promise.all([desk.addCustomer("bob"), desk.addCustomer("desk", {}, { KES: "10000" })]);
   await eventually("the desk has a price", () => desk.call("PUT", "/v1/rates/USD/KES", { rate: "100" }));
   const count = async (rows) => (await sender.database.query(`SELECT 1 FROM ${rows}`)).length;
+  async function assertErased() {
+    await eventually("nothing is being recalled", async () => (await count("recalls WHERE due_ms < 1e15")) === 0);
+    assert.equal(await count("personal_details WHERE details LIKE '%Erasable%'"), 0);
+  }
 
   for (let round = 0; round < ROUNDS; round++) {
     const [id, asked, erased] = [`ann-${round}`, gate(), gate()];
@@ -39,9 +44,15 @@ test("the partner gives back no name that was erased while a remittance waited (
     const erasing = eventually("she is erased", () => sender.call("POST", `/v1/customers/${id}/erasure`, {}));
     await eventually("the erasure is posted", () => count(`erasure_times WHERE customer = '${id}'`)).then(erased.open);
     await Promise.all([paying, erasing]);
-    await eventually("nothing is being recalled", async () => (await count("recalls WHERE due_ms < 1e15")) === 0);
-    assert.equal(await count("personal_details WHERE details LIKE '%Erasable%'"), 0);
+    await assertErased();
     // So that it forgets that quote.
     await whileStopped(sender, () => {}).then(() => sender.ready());
   }
+
+  await knownBug(1502, t.test.bind(t), { racy: true })("nor to books that were emptied, and have lost their spare copy", async () => {
+    await SETBACKS["an empty database"](sender)();
+    await sender.ready();
+    await eventually("the books have all", () => sender.call("GET", "/v1/payments"));
+    await assertErased();
+  });
 });
