@@ -13,7 +13,7 @@ wallet was given it. That can only make it read further back. It does the same b
 
 A node's bare word was not enough: one liar could then make a wallet ask for a `resume` at will.
 
-**The cost.** One more request to each node for a payment without a baton, but for a journal's first, and a reading of all changes of the map the first time, or after the map has changed.
+**The cost.** One more request to each node for a payment without a baton, and a reading of all changes of the map the first time, or after the map has changed.
 
 **What is left.** A restart by no more survivors than may lie still has to be given to the wallet.
 

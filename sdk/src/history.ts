@@ -91,19 +91,18 @@ export class History {
     }
   }
 
-  async #examineOnce({ isThorough, closedAfterMs, oldestOf, batons }: Also): Promise<Findings> {
+  async #examineOnce({ isThorough, closedAfterMs, oldestOf, batons = {} }: Also): Promise<Findings> {
     const { nodes, notary } = this.network;
     const [base, since] = [`/v1/addresses/${this.owner}`, isThorough ? this.standing.witnessed : this.standing.checked];
     const read = async (node: Node) => {
       await notary.chain.admit(node);
-      // A new journal reads all the history anyway. But what a `resume` accepts must not be read again for an old restart.
-      if (isThorough && (since > 0 || batons)) await notary.chain.noteRestartsAt(node);
+      if (isThorough) await notary.chain.noteRestartsAt(node);
       if (closedAfterMs) {
         check((await node.get<Tip>("/v1/network")).close_time_ms > closedAfterMs, "unavailable", "it lags");
       }
       const listing = `${base}/outputs?asset=${oldestOf}&limit=${PAGE}`;
       const oldest = oldestOf === undefined ? [] : (await node.get<{ outputs: OutputInfo[] }>(listing)).outputs;
-      const goneBatons = await this.#goneAmong(node, batons ?? {});
+      const goneBatons = await this.#goneAmong(node, batons);
       const found = await this.#read(node, since);
       check(Number.isSafeInteger(found.asOf), "unproved", "its history names no ledger");
       return { ...found, oldest, goneBatons, url: node.url };

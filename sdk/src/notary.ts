@@ -116,7 +116,7 @@ export class Notary {
           ? onSurvivorsWord(node, this.verifier, this.#enoughFirms, false)
           : Promise.reject(doubt),
     );
-    const { sealed } = await node.get<{ sealed: SealedRulebook }>(`/v1/rulebook?firm=${reader.map.firms[0]!.name}`);
+    const { sealed } = await node.get<{ sealed: SealedRulebook }>("/v1/rulebook");
     reader.verifyRulebook(sealed);
     return sealed.header.close_time_ms;
   }

@@ -13,9 +13,12 @@ import { seemsStalled } from "./staleness.js";
 /** The longest run of headers that is read to tie a ledger to a restart. */
 const MAX_LINKS = 100_000;
 const PAGE = 1_000;
+/** A search waits for a hung node as long as its callers wait for anything, so they need time without one. */
+const SEARCH_REST_MS = 10_000;
 
 export class PresentChain {
-  #hasSought = false;
+  /** When the last search for its restarts ended. */
+  #soughtAt: number | undefined;
   #seeking: Promise<unknown> | undefined;
   /** By URL, how many of the restarts each node is known to have gone through. */
   readonly #passed = new Map<string, number>();
@@ -38,7 +41,7 @@ export class PresentChain {
 
   /** The restarts that are known to have taken effect, whether it was given them or a node has shown them. */
   async crossings(): Promise<Crossing[]> {
-    if (!this.#hasSought) await this.#seek();
+    if (this.#soughtAt === undefined) await this.#seek();
     return [...this.verifier.crossings(), ...this.#shown.values()];
   }
 
@@ -51,7 +54,7 @@ export class PresentChain {
     if (this.awaitsARestart) {
       await (this.#seeking ??= this.nodes.askAll(1, seek).finally(() => (this.#seeking = undefined)));
     }
-    this.#hasSought = true;
+    this.#soughtAt = performance.now();
   }
 
   /** Learns of the restarts on the node's chain, even of those that it was not given. */
@@ -89,7 +92,9 @@ export class PresentChain {
     if (passed === this.verifier.restarts.length) return;
     // A node that was left out is mostly stalled, so that is a reason to look again.
     const isSuspect = async () => this.awaitsARestart && seemsStalled(await node.get<Tip>("/v1/network"));
-    if (!this.#hasSought || (await isSuspect())) await this.#seek();
+    const isDue =
+      this.#soughtAt === undefined || (performance.now() - this.#soughtAt > SEARCH_REST_MS && (await isSuspect()));
+    if (isDue) await this.#seek();
     const crossed = [...this.verifier.crossed()];
     if (passed >= crossed.length) return;
     const theirs = (await follow(node, this.verifier.anew())).crossed();

@@ -351,6 +351,11 @@ impl Client {
         self.get(&format!("/v1/rulebook?firm={firm}")).await
     }
 
+    /// The same for the node's own firm, whose seals it has while it closes ledgers.
+    pub(crate) async fn own_rulebook(&self) -> Reply<RulebookReply> {
+        self.get("/v1/rulebook").await
+    }
+
     /// Compare its hash with the one that you know before relying on it.
     pub async fn genesis(&self) -> Reply<Genesis> {
         self.decode(&self.get_bytes("/v1/genesis", NO_WAIT).await?)

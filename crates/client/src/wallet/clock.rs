@@ -54,7 +54,7 @@ async fn check_time(node: &Client, reply: &Network, genesis: &Genesis) -> Result
         are_needed: false,
     };
     let newest = on_survivors_word(node, verifier, survivors).await?;
-    let sealed = node.rulebook(&newest.roster.map().firms[0].name).await?;
+    let sealed = node.own_rulebook().await?;
     let proved_ms = sealed.sealed.header.close_time_ms;
     if newest.believes(&sealed.sealed) && reply.close_time_ms <= proved_ms.saturating_add(slack_ms)
     {

@@ -180,8 +180,7 @@ impl History<'_> {
 
     async fn examine_at(&self, node: &Client, since: u64, also: Also) -> Reading {
         self.notary.admit(node).await?;
-        // A new journal reads all the history anyway. But what a `resume` accepts must not be read again for an old restart.
-        if also.is_thorough && (since > 0 || also.checks_batons) {
+        if also.is_thorough {
             self.notary.note_restarts_at(node).await?;
         }
         if let Some(ms) = also.closed_after_ms

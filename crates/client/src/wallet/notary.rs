@@ -4,6 +4,7 @@
 //! proves a confirmation. Nothing proves a failure, so that takes *witnesses*: more nodes than firms may lie.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -19,6 +20,9 @@ use super::word::{Asking, final_word};
 use super::{Attempt, Nodes, Outcome};
 use crate::api::ErrorCode;
 use crate::{Client, ClientError};
+
+/// A search waits for a hung node as long as its callers wait for anything, so they need time without one.
+const SEARCH_REST: Duration = Duration::from_secs(10);
 
 /// Gets final answers that no single one of several nodes can make up.
 pub struct Notary {
@@ -144,10 +148,11 @@ impl Notary {
 
     /// A node that a restart has left out is no witness of anything. Mostly it is stalled, so that is a reason to look again.
     pub(super) async fn admit(&self, node: &Client) -> Result<(), ClientError> {
-        let began = Instant::now();
+        let rested_since = Instant::now().checked_sub(SEARCH_REST);
         let is_suspect =
             self.awaits_a_restart() && stalled_since(node.network().await?.close_time_ms).is_some();
-        self.seek_restarts(is_suspect.then_some(began)).await;
+        self.seek_restarts(rested_since.filter(|_| is_suspect))
+            .await;
         let crossed = self.known.lock().verifier.crossed().len();
         let passed = self.known.lock().restarts_passed.get(node.url()).copied();
         if passed.unwrap_or(0) < crossed {
