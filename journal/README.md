@@ -21,6 +21,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [release-0.2.0](release-0.2.0.md) | No decision: each aim beside what 0.2.0 reached, and what was left out |
 | [the-scheme-on-separate-machines](the-scheme-on-separate-machines.md) | No decision: on 130 validators the scheme misses its waits, also at 5,000 a second |
 | [meridian-with-room](meridian-with-room.md) | No decision: at full size the node is slower than `5c0b2fb9` only when it is short of processors |
+| [full-size-on-one-machine](full-size-on-one-machine.md) | No decision: with 30 million wallets on 32 cores, waits are shorter than 0.2.0's, but a flood still misses 5 s in two runs of three |
 | [earlier-scaling](earlier-scaling.md) | No decision: what a validator paid in networks of 14 to 1,000, before the certified ballots |
 
 ## Agreement

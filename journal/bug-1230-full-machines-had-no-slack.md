@@ -27,6 +27,6 @@ The host withheld some processor time in the runs with 10.4 and 6.4 s. The two v
 **The cost.** On full machines the median rises by about 0.1 s.
 
 **What is left.** The worst firm's p99 is still 6 to 10 s in a flood, and 6 to 7 s while liars withhold. The slowest payments take 10 s while the busiest firm's nodes catch up, since their clients try those first.
-The workloads have not been run at their full length, or with 30 million wallets.
+[With 30 million wallets](full-size-on-one-machine.md), and the liars' workload at its full length, the whole network's p99 in the flood was 9.0, 4.3 and 18.1 s. So the bug is mended only in part.
 
 **The test.** `a_large_network_on_full_machines_keeps_slots_further_apart_than_they_take`. Only the benchmark shows the waits.

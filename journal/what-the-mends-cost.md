@@ -24,4 +24,30 @@ No run without refusals has confirmed this. The workload's own bound of 1.3 s, a
 
 A payout's rows give way to other payments by design, and its time counts from the order of all 1,000. No guide bounds it, but it now passes 5 s.
 
-**Not timed:** payments in a freezable asset, which take one more ledger; the highest rate that a gateway carries; and the mends after `0ae6cf61`. Wallets have [their own cost](bug-1101-a-restored-journal-paid-again.md).
+## Again at `93b92b67`
+
+The same command ran in turn with 0.2.0, three times each with fresh seeds, on 32 cores that ran nothing else. No run had a violation, and every order ended as it should. Every run of both missed some aim of the workload.
+
+| The worst firm's p99 in the phase with bursts, in seconds | `2185c953` | `93b92b67` |
+| --- | --- | --- |
+| Within a firm | 1.38, 1.38, 1.11 | 2.20, 2.04, 2.07 |
+| A remittance | 1.56, 1.62, 1.30 | 1.75, 1.53, 1.49 |
+| An exchange | 1.55, 1.62, 1.30 | 1.76, 1.55, 1.48 |
+| A refusal | 1.17, 1.27, 1.07 | 2.26, 2.06, 2.08 |
+| The last rows of a payout of 1,000 | 5.44, 5.78, 5.36 | 5.76, 6.67, 5.34 |
+| The same, in the phase without bursts | 5.58, 5.08, 4.42 | 6.24, 5.03, 6.06 |
+
+| Each run | `2185c953` | `93b92b67` |
+| --- | --- | --- |
+| Seed | 11900, 20260, 18363 | 20817, 12397, 744 |
+| Aims missed | 4, 4, 1 | 7, 7, 6 |
+| The validators' mean sync, ms | 1.7, 2.3, 1.4 | 1.4, 1.3, 1.3 |
+| The whole command, s | 63, 72, 70 | 86, 87, 85 |
+| The whole machine's processor time, s | 679, 667, 694 | 1,063, 1,082, 1,067 |
+| Processor time that the host withheld, s | 25, 85, 18 | 8, 10, 12 |
+
+Refusals and payments within a firm still cost one more ledger. For remittances, exchanges and payouts the ranges overlap, and 0.2.0's payouts passed 5 s too. The host withheld more from 0.2.0's runs, which may hide some cost.
+
+**The whole command takes 57% more processor time.** That includes loading the customers and the final check, besides 26 s of load. Which part grew was not traced. If it is the orders, the highest rate has fallen.
+
+**Not timed:** payments in a freezable asset, which take one more ledger; the highest rate that a gateway carries; and the mends after `93b92b67`. Wallets have [their own cost](bug-1101-a-restored-journal-paid-again.md).
