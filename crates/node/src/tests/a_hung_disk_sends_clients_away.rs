@@ -45,25 +45,23 @@ fn tip(node: SocketAddr) -> u64 {
 /// Those that do not fit a disk that hangs after the ledger `durable`.
 fn wrong_replies(node: SocketAddr, durable: u64) -> Vec<String> {
     let lookup = format!("/v1/payments/{}?wait_ms=20000", "00".repeat(32));
-    let ahead = format!("/v1/ledgers/{}", durable + 1);
     let (latest, applied) = (
         format!("\"sequence\":{durable},"),
         format!("\"applied\":{durable},"),
     );
     let expected = [
-        ("/ready", "503", true),
-        ("/health", "200 OK", true),
-        ("/v1/node", "\"slow_disk\":true", true),
-        ("/metrics", "trellis_slow_disk 1", true),
-        ("/v1/outputs/0", "disk is slow or has hung", true),
-        (&lookup, "\"reason\":\"stalled\"", true),
-        ("/v1/ledgers/latest", &latest, true),
-        (&ahead, "200 OK", false),
-        ("/v1/node", &applied, true),
+        ("/ready", "503"),
+        ("/health", "200 OK"),
+        ("/v1/node", "\"slow_disk\":true"),
+        ("/metrics", "trellis_slow_disk 1"),
+        ("/v1/outputs/0", "disk is slow or has hung"),
+        (&lookup, "\"reason\":\"stalled\""),
+        ("/v1/ledgers/latest", &latest),
+        ("/v1/node", &applied),
     ];
-    let wrong = expected.into_iter().filter_map(|(path, text, must_say)| {
+    let wrong = expected.into_iter().filter_map(|(path, text)| {
         let reply = get(node, path);
-        (reply.contains(text) != must_say).then(|| format!("{path}: {reply}"))
+        (!reply.contains(text)).then(|| format!("{path}: {reply}"))
     });
     wrong.collect()
 }
@@ -94,6 +92,8 @@ fn it_says_so_everywhere_shows_nothing_new_and_goes_on_when_the_disk_does() {
         wait_for(node, "/ready", "disk is slow or has hung");
         let durable = tip(node);
         let faults = wrong_replies(node, durable);
+        let ahead = get(node, &format!("/v1/ledgers/{}", durable + 1));
+        assert!(!ahead.contains("200 OK"), "{ahead}");
         (get(node, "/v1/node").contains("\"serving\":true")).then_some((durable, faults))
     });
     let (durable, faults) = undisturbed.expect("it does not serve while its disk hangs");
