@@ -6,6 +6,7 @@
 
 **The cause.** By that clock each node seemed stalled, which is a reason to search all nodes for the restart again. A search waits 5 s for a hung node. That is all the time that a question to all nodes has.
 
-**The fix.** Both wallets begin no new search until 10 s after the last. So a survivor that comes back can go unnoticed for 10 s longer, during which stalled nodes still decide no answer.
+**The fix.** Within such a question, both wallets begin no new search until 10 s after the last. A final answer or a receipt still has one of its own.
+A first try let those rest too, and bug 1361's script then got a receipt from a left-out node again.
 
 **The test** is in `tests/operating/a-wallets-care-about-restarts-stops-no-payment.test.js`, and timed out before the fix. It covers only the SDK. Nobody has shown the fault in Rust.

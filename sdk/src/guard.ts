@@ -102,7 +102,8 @@ export class Guard {
   /** What several nodes say of an output. A failure is recorded on the strength of it, so it waits for as many witnesses. */
   async #askOf(number: number): Promise<OutputReply[]> {
     const { nodes, notary } = this.network;
-    const read = (node: Node) => notary.chain.admit(node).then(() => node.get<OutputReply>(`/v1/outputs/${number}`));
+    const read = (node: Node) =>
+      notary.chain.admitQuickly(node).then(() => node.get<OutputReply>(`/v1/outputs/${number}`));
     for (; ; await sleep(POLL_MS)) {
       const replies = await nodes.askAll(notary.witnesses, read);
       if (replies.length >= notary.witnesses || replies.some(({ status }) => status === "spent")) return replies;

@@ -95,7 +95,7 @@ export class History {
     const { nodes, notary } = this.network;
     const [base, since] = [`/v1/addresses/${this.owner}`, isThorough ? this.standing.witnessed : this.standing.checked];
     const read = async (node: Node) => {
-      await notary.chain.admit(node);
+      await notary.chain.admitQuickly(node);
       if (isThorough) await notary.chain.noteRestartsAt(node);
       if (closedAfterMs) {
         check((await node.get<Tip>("/v1/network")).close_time_ms > closedAfterMs, "unavailable", "it lags");

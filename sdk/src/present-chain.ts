@@ -13,7 +13,7 @@ import { seemsStalled } from "./staleness.js";
 /** The longest run of headers that is read to tie a ledger to a restart. */
 const MAX_LINKS = 100_000;
 const PAGE = 1_000;
-/** A search waits for a hung node as long as its callers wait for anything, so they need time without one. */
+/** A search waits for a hung node as long as a question to all the nodes may take, so those need time without one. */
 const SEARCH_REST_MS = 10_000;
 
 export class PresentChain {
@@ -87,13 +87,21 @@ export class PresentChain {
   }
 
   /** Throws unless the node has gone through each restart that is known to have taken effect. */
-  async admit(node: Node): Promise<void> {
+  admit(node: Node): Promise<void> {
+    return this.#admit(node, 0);
+  }
+
+  /** The same within a question to all the nodes, which has no time for a search of its own. */
+  admitQuickly(node: Node): Promise<void> {
+    return this.#admit(node, SEARCH_REST_MS);
+  }
+
+  async #admit(node: Node, restMs: number): Promise<void> {
     const passed = this.#passed.get(node.url) ?? 0;
     if (passed === this.verifier.restarts.length) return;
     // A node that was left out is mostly stalled, so that is a reason to look again.
     const isSuspect = async () => this.awaitsARestart && seemsStalled(await node.get<Tip>("/v1/network"));
-    const isDue =
-      this.#soughtAt === undefined || (performance.now() - this.#soughtAt > SEARCH_REST_MS && (await isSuspect()));
+    const isDue = this.#soughtAt === undefined || (performance.now() - this.#soughtAt >= restMs && (await isSuspect()));
     if (isDue) await this.#seek();
     const crossed = [...this.verifier.crossed()];
     if (passed >= crossed.length) return;

@@ -182,7 +182,7 @@ impl Guard<'_> {
             ..
         } = self.history;
         let read = |node: Client| async move {
-            notary.admit(&node).await?;
+            notary.admit_quickly(&node).await?;
             Ok(node.output(baton.number).await?.status)
         };
         let are_enough = |all: &[OutputStatus]| {

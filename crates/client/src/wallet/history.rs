@@ -179,7 +179,7 @@ impl History<'_> {
     }
 
     async fn examine_at(&self, node: &Client, since: u64, also: Also) -> Reading {
-        self.notary.admit(node).await?;
+        self.notary.admit_quickly(node).await?;
         if also.is_thorough {
             self.notary.note_restarts_at(node).await?;
         }

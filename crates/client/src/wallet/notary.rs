@@ -21,7 +21,7 @@ use super::{Attempt, Nodes, Outcome};
 use crate::api::ErrorCode;
 use crate::{Client, ClientError};
 
-/// A search waits for a hung node as long as its callers wait for anything, so they need time without one.
+/// A search waits for a hung node as long as a question to all the nodes may take, so those need time without one.
 const SEARCH_REST: Duration = Duration::from_secs(10);
 
 /// Gets final answers that no single one of several nodes can make up.
@@ -147,8 +147,17 @@ impl Notary {
     }
 
     /// A node that a restart has left out is no witness of anything. Mostly it is stalled, so that is a reason to look again.
-    pub(super) async fn admit(&self, node: &Client) -> Result<(), ClientError> {
-        let rested_since = Instant::now().checked_sub(SEARCH_REST);
+    async fn admit(&self, node: &Client) -> Result<(), ClientError> {
+        self.admit_after(node, Duration::ZERO).await
+    }
+
+    /// The same within a question to all the nodes, which has no time for a search of its own.
+    pub(super) async fn admit_quickly(&self, node: &Client) -> Result<(), ClientError> {
+        self.admit_after(node, SEARCH_REST).await
+    }
+
+    async fn admit_after(&self, node: &Client, rest: Duration) -> Result<(), ClientError> {
+        let rested_since = Instant::now().checked_sub(rest);
         let is_suspect =
             self.awaits_a_restart() && stalled_since(node.network().await?.close_time_ms).is_some();
         self.seek_restarts(rested_since.filter(|_| is_suspect))
