@@ -192,6 +192,8 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [known-faults-of-gateways](known-faults-of-gateways.md) | A verdict on the faults of gateways that were known from reading |
 | [promises-at-c4a70cc3](promises-at-c4a70cc3.md) | An independent verdict on each of the 217 promises |
 | [promises-at-b1076c98](promises-at-b1076c98.md) | The same for a later build, on an overloaded machine |
+| [promises-at-303143b2](promises-at-303143b2.md) | The same again, after more mends |
+| [seeds-at-303143b2](seeds-at-303143b2.md) | No decision: more fresh seeds, and the one that failed |
 | [seeds-and-the-lab-at-b1076c98](seeds-and-the-lab-at-b1076c98.md) | No decision: fresh seeds of the simulator, and why the lab's tests fail on an overloaded machine |
 | [what-the-mends-cost](what-the-mends-cost.md) | Keep the checks on a payment's path, which take the p99 within a firm from 1.1 to 2.1 s |
 
@@ -617,11 +619,32 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1001](bug-1001-a-restored-payout-never-had-its-rows-screened.md) | A restored payout never had its rows screened |
 | [1002](bug-1002-a-late-cancellation-left-reviews-open.md) | A late cancellation left reviews open |
 | [1003](bug-1003-a-new-number-passed-for-one-sent-again.md) | A new number passed for one that was sent again |
+| [1004](bug-1004-a-database-that-is-down-was-bad-input.md) | A command called a database that is down bad input |
+| [1005](bug-1005-a-new-issuer-cannot-issue.md) | `wallet issue` refuses a new issuer |
+| [1006](bug-1006-a-new-reserve-stranded-a-redemption.md) | A new reserve stranded a paid redemption |
+| [1007](bug-1007-an-open-remittance-waited-20-seconds.md) | A remittance that was open at a stall waited 20 s |
+| [1020](bug-1020-a-slow-archive-blocked-other-reads.md) | A slow archive blocked other reads |
+| [1021](bug-1021-a-hung-archive-silenced-the-disk-alerts.md) | A hung archive silenced the alerts of the disk |
+| [1022](bug-1022-a-frozen-log-held-clients.md) | A frozen disk with the log on it held clients |
+| [1023](bug-1023-a-mended-sector-failed-the-audit.md) | A mended sector failed the audit |
+| [1024](bug-1024-a-motion-before-a-restart-strands-new-nodes.md) | A motion before a restart stranded new nodes |
+| [1025](bug-1025-a-new-node-gave-no-receipt-for-a-pruned-ledger.md) | A new node gave no receipt for a pruned ledger |
+| [1027](bug-1027-a-void-plan-held-for-a-wallet.md) | A void plan still held for a wallet |
+| [1040](bug-1040-a-stalled-node-denied-an-asset.md) | A stalled node made a wallet deny an asset |
 | [1041](bug-1041-this-and-all-later-replayed-nothing.md) | "This and all later" replayed nothing |
+| [1042](bug-1042-a-reload-paid-a-refused-refund.md) | A reload paid a refund that had been refused |
+| [1043](bug-1043-an-allowed-refund-was-hidden.md) | An allowed refund was hidden |
+| [1044](bug-1044-a-block-was-called-unsaved.md) | A block that held was called unsaved |
+| [1045](bug-1045-a-payers-statement-lacks-a-requests-reference.md) | A payer's statement lacks the reference of another firm's request |
+| [1046](bug-1046-a-moved-space-paid-another-person.md) | A moved space paid another person |
 | [1047](bug-1047-a-hung-desk-held-up-plain-rows.md) | A desk that hung held up rows that need none |
+| [1048](bug-1048-a-payees-receipt-proved-nothing.md) | A payee's receipt for a remittance within the firm proved nothing |
+| [1049](bug-1049-a-refused-request-looked-paid.md) | A request whose credit was refused looked paid |
 | [1050](bug-1050-a-frozen-twin-kept-a-poolers-connections.md) | A frozen twin kept all of a pooler's connections |
+| [1051](bug-1051-an-old-page-undid-a-refusal.md) | An old page undid a colleague's refusal |
 | [1052](bug-1052-a-restored-twin-dropped-events.md) | After a restore, a twin with no webhook dropped the other's events |
 | [1053](bug-1053-stale-numbers-held-up-known-payees.md) | Stale numbers held up the rows for known payees |
+| [1060](bug-1060-a-rebuild-undid-newer-limits.md) | A rebuild undid limits that were set after the restart |
 | [1061](bug-1061-an-erasure-missed-details-from-lost-ledgers.md) | An erasure missed details from ledgers that were given up |
 | [1062](bug-1062-a-twin-put-an-erased-number-back.md) | A twin put an erased number back |
 | [1063](bug-1063-an-erasure-dropped-moved-entries.md) | An erasure dropped a twin's entries from its copy |
@@ -632,6 +655,19 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1068](bug-1068-a-kill-left-a-gap-in-the-copy.md) | A kill left a gap in the copy |
 | [1069](bug-1069-a-large-copy-was-never-put-back.md) | A large spare copy was never put back |
 | [1071](bug-1071-a-restore-brought-back-a-lost-customers-details.md) | A restore brought back details of a customer who no longer exists (partly open) |
+| [1073](bug-1073-exposed-nodes-took-each-others-word.md) | Nodes that were put back together voted again on each other's word, and forked |
+| [1074](bug-1074-a-far-node-never-served-after-a-pause.md) | A node three links away never served again after a pause |
+| [1075](bug-1075-voting-again-took-the-room-for-a-restore.md) | In an upgraded network, voting again took the room for a restore |
+| [1076](bug-1076-a-node-that-votes-again-is-accused.md) | Evidence can name an honest node that has voted again |
+| [1077](bug-1077-a-second-copy-voted-again.md) | A second copy of a node voted before it was refused |
+| [1078](bug-1078-a-refused-threshold-was-advised.md) | A refused threshold was advised |
+| [1086](bug-1086-to-1094-ways-round-the-wallets-mends.md) | Ways round the wallets' mends |
+| [1089](bug-1089-a-gone-node-stopped-the-restarted-network.md) | A gone firm's node stopped the restarted network |
+| [1100](bug-1100-a-lost-key-kept-the-money.md) | A lost signing key kept all of an account's money |
+| [1101](bug-1101-a-restored-journal-paid-again.md) | Four ways in which a restored journal still paid again |
+| [1102](bug-1102-a-wallet-took-one-nodes-word.md) | A wallet took one node's word for a final answer |
+| [1103](bug-1103-a-node-could-stop-a-wallet.md) | One node could stop a wallet until `resume` |
+| [1104](bug-1104-a-wallet-relied-on-no-firm.md) | `wallet connect` took a firm that does not exist |
 | [1120](bug-1120-a-restore-loses-details.md) | A restore lost personal details that were answered |
 | [1121](bug-1121-webhooks-changed-after-a-restore.md) | Webhooks changed after a restore |
 | [1122](bug-1122-a-credit-got-erased-details-back.md) | A credit that was under way at an erasure got its details back |
@@ -643,6 +679,102 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1128](bug-1128-names-stay-in-notes.md) | An erasure left names and local numbers in notes |
 | [1129](bug-1129-an-erasure-takes-the-other-side.md) | An erasure took the other customer's side of a remittance |
 | [1130](bug-1130-no-end-to-lost-numbers.md) | Unknown numbers waited without end while details were lost |
+| [1140](bug-1140-a-rebuild-dropped-a-limit.md) | A rebuild dropped a limit that a restart had given up |
+| [1141](bug-1141-a-lost-answer-was-never-told.md) | Nothing told of an answer that was lost before it was saved |
+| [1142](bug-1142-an-outage-used-up-the-look-ups.md) | An outage stopped remittances to new payees for a day |
+| [1143](bug-1143-a-lapsed-payment-read-as-paid.md) | A payment that lapsed read as paid in the printed log |
+| [1144](bug-1144-senders-use-up-a-firms-look-ups.md) | Senders can use up their firm's look-ups |
+| [1145](bug-1145-a-restart-revokes-a-token-only-locally.md) | A restart with a timeless file revokes a token only at one gateway |
+| [1146](bug-1146-a-partner-can-claim-any-number.md) | A partner can say that it has any number of one country |
+| [1147](bug-1147-a-restore-renews-a-partners-allowance.md) | A restore renews a partner's allowances |
+| [1148](bug-1148-a-restart-forgives-a-desk.md) | A restart forgives a desk that broke its quote |
+| [1149](bug-1149-reconciliation-misses-a-forged-transfer.md) | Reconciliation misses money that was moved with entries to fit |
+| [1150](bug-1150-reconciliation-missed-the-view.md) | Reconciliation did not check each customer's balance in the view |
+| [1151](bug-1151-unpaid-offers-hold-up-a-request.md) | A partner's unpaid offers hold up a payment request |
+| [1152](bug-1152-a-restore-changed-a-refunds-payee.md) | A restore changed the payee that a refund's answer showed |
+| [1170](bug-1170-a-needless-override.md) | A cut or one liar made a node advise an override that it did not need |
+| [1171](bug-1171-a-proof-gave-a-node-amnesia.md) | A liar could give a sound validator amnesia, in two more ways |
+| [1172](bug-1172-acknowledgements-came-too-late.md) | Over long paths, ledgers closed and took no payment |
+| [1173](bug-1173-a-relayed-node-kept-saying-stalled.md) | A node behind relays turned its clients away in every slot |
+| [1175](bug-1175-dear-refusals-halve-an-overloaded-network.md) | Dear refusals take an overloaded network's capacity |
+| [1176](bug-1176-an-equivocator-is-not-always-caught.md) | An equivocating leader is not always caught at the first chance |
+| [1200](bug-1200-an-upgrade-kept-a-rollback-margin-of-0.md) | An upgraded network kept a rollback margin of 0 unawares |
+| [1201](bug-1201-reads-went-backward-after-a-snapshot-with-memory.md) | Reads went backward after a snapshot with memory |
+| [1202](bug-1202-an-archive-served-a-forked-chain.md) | An archive served a forked chain |
+| [1203](bug-1203-a-closing-balance-for-an-open-period.md) | A statement gave a closing balance for a period that had not ended |
+| [1204](bug-1204-an-audit-skipped-headers-and-snapshots.md) | An audit passed an archive with damaged headers, snapshots or restore points |
+| [1205](bug-1205-a-wrong-ledger-denied-a-payment.md) | A search of the wrong ledger denied a payment |
+| [1206](bug-1206-a-watchers-name-blocked-an-admission.md) | One firm could block an admission by a watcher's name |
+| [1207](bug-1207-a-stop-took-over-20-seconds.md) | A node took over 20 s to stop |
+| [1208](bug-1208-a-flood-of-handshakes.md) | One address could keep the API's thread busy with handshakes |
+| [1209](bug-1209-retired-keys-fool-a-new-reader.md) | Retired keys fool a reader that has only the genesis |
+| [1230](bug-1230-full-machines-had-no-slack.md) | A large network on full machines had no slack for liars |
+| [1301](bug-1301-a-senders-outage-dropped-the-beneficiary.md) | A sender's own outage dropped the beneficiary |
+| [1302](bug-1302-a-needed-nodes-amnesia-set-off-no-alert.md) | A needed node's amnesia set off no alert |
+| [1303](bug-1303-details-sent-again-declined-a-held-remittance.md) | Details that were sent again declined a held remittance (open) |
+| [1320](bug-1320-a-remittance-held-before-the-upgrade-paid-the-next-holder.md) | A remittance that 0.2.0 had held paid a number's next holder |
+| [1321](bug-1321-a-restore-undid-a-lost-erasure.md) | A restore undid an erasure that a restart had given up |
+| [1322](bug-1322-an-erasure-missed-a-former-number.md) | An erasure missed a number from before the audit log |
+| [1323](bug-1323-an-erasure-wiped-the-next-holders-entries.md) | An erasure wiped the entries of a number's next holder |
+| [1324](bug-1324-a-rebuild-ignored-the-spare-copy.md) | A rebuild of half a database ignored the spare copy |
+| [1325](bug-1325-a-rebuild-dropped-replays.md) | A rebuild dropped replays of webhooks |
+| [1326](bug-1326-a-restore-during-an-erasure-left-a-number.md) | A restore during an erasure left a number in the audit log |
+| [1327](bug-1327-pruning-emptied-the-spare-copy.md) | Pruning could empty the spare copy |
+| [1328](bug-1328-a-rebuild-brought-back-a-token.md) | A rebuild brought back a revoked token |
+| [1329](bug-1329-a-redemption-paid-by-itself-after-a-rebuild.md) | An ended redemption paid by itself after a rebuild |
+| [1330](bug-1330-a-rebuild-brought-back-a-rate.md) | A rebuild brought back an old rate |
+| [1331](bug-1331-an-erasure-left-misnamed-fields.md) | An erasure left misnamed fields |
+| [1332](bug-1332-a-refused-key-paid-by-itself-after-a-rebuild.md) | A refused key paid by itself after a rebuild |
+| [1333](bug-1333-an-erasure-missed-details-of-lost-ledgers.md) | An erasure missed details in a backup from before a rebuild |
+| [1340](bug-1340-a-backup-from-lost-ledgers-paid-again.md) | A backup from ledgers that were given up paid a key again |
+| [1341](bug-1341-left-out-nodes-rejected-a-payment.md) | Nodes that a restart left out rejected a payment that was made |
+| [1342](bug-1342-left-out-nodes-confirmed-what-was-given-up.md) | Nodes that a restart left out confirmed a payment that it gave up |
+| [1343](bug-1343-a-running-gateway-did-not-object.md) | A running gateway never objected to a notice |
+| [1344](bug-1344-one-liar-called-a-paid-key-expired.md) | One liar made a restored journal call a paid key expired |
+| [1345](bug-1345-a-signer-saw-an-asset-that-was-given-up.md) | `sign` and `verify` named an asset that was given up |
+| [1346](bug-1346-one-lie-at-a-resume-hid-the-history.md) | One lie at a `resume` hid the history from then on |
+| [1347](bug-1347-a-cursor-from-lost-ledgers-hides-payments.md) | A cursor from a ledger that was given up hides incoming payments |
+| [1348](bug-1348-a-return-to-the-halted-map.md) | A return to the halted map confuses both wallets |
+| [1349](bug-1349-a-restart-turns-a-confirmation-into-an-error.md) | A restart turns an old confirmation into an error |
+| [1350](bug-1350-a-void-notice-is-objected-to-again.md) | A void notice is objected to again and again (open) |
+| [1360](bug-1360-a-kept-payment-blocked-a-wallet.md) | A payment that a restart had kept blocked a wallet |
+| [1361](bug-1361-a-wallet-seeks-its-restart-once.md) | A wallet looks for its restart only once |
+| [1362](bug-1362-a-minority-restart-confirmed-a-payment.md) | A minority's restart confirmed a payment for a wallet that lacked it |
+| [1363](bug-1363-a-slow-clock-stops-the-sdk-after-a-restart.md) | A slow clock stops the SDK after a restart that it lacks |
+| [1364](bug-1364-a-wallet-without-the-restart-pays-again.md) | A restored journal pays again if the wallet lacks the restart |
+| [1365](bug-1365-a-wallet-without-the-restart-believes-left-out-nodes.md) | A wallet that lacks a restart believes the nodes that it left out |
+| [1366](bug-1366-a-spent-baton-is-forgotten.md) | A wallet forgets that a node called its baton spent |
+| [1376](bug-1376-sound-books-were-called-forged.md) | Sound books were called forged |
+| [1377](bug-1377-a-refused-request-made-an-erasure-wipe-anothers-entries.md) | After a refused request, an erasure wiped another customer's entries |
+| [1378](bug-1378-sound-books-of-0-2-0-were-refused.md) | Sound books of 0.2.0 were refused |
+| [1400](bug-1400-a-halt-used-up-a-payments-patience.md) | A payment that had waited through a halt failed at the restart |
+| [1401](bug-1401-a-slow-clock-stopped-a-wallet-after-a-restart.md) | A slow clock stopped the Rust wallet after any restart |
+| [1402](bug-1402-an-exchange-dropped-a-reference.md) | An exchange dropped the reference of what it wanted |
+| [1420](bug-1420-a-slow-ledger-cost-the-best-price.md) | A slow ledger cost the best price |
+| [1421](bug-1421-an-expired-remittance-got-its-payees-name.md) | An expired remittance got its payee's name |
+| [1460](bug-1460-half-an-amount-passed-for-a-note.md) | The first part of an amount passed for a note |
+| [1461](bug-1461-a-reload-placed-a-stopped-order.md) | A reload placed a treasury order that had been stopped |
+| [1462](bug-1462-a-change-of-reserve-made-a-fee-a-redemption.md) | A change of reserve let a remittance be claimed as a redemption |
+| [1463](bug-1463-a-cancelled-funding-stayed-paying.md) | A cancelled funding stayed `paying` at its issuer |
+| [1464](bug-1464-a-sponsor-certifies-another-gateway.md) | A sponsor can certify another gateway under its firm's name (partly open) |
+| [1465](bug-1465-a-slow-pause-lost-its-reason.md) | A payout that was slow to pause lost its reason |
+| [1480](bug-1480-the-simulator-drew-from-no-ledgers.md) | The simulator drew one of no ledgers |
+| [1501](bug-1501-many-receipts-at-once-got-none.md) | A node with many requests for receipts gave none |
+| [1502](bug-1502-an-erased-name-came-back-from-the-partner.md) | An erased sender's name came back from the partner |
+| [1520](bug-1520-the-upgrade-dropped-tables-of-others.md) | The upgrade dropped tables that were not its own |
+| [1521](bug-1521-no-sweep-once-history-was-forgotten.md) | `import --sweep` credited nothing once nodes had forgotten old history |
+| [1522](bug-1522-a-whole-journal-is-called-behind.md) | A whole journal is called behind, on nodes that forget history |
+| [1523](bug-1523-an-import-starved-the-gateway.md) | An import starved the running gateway |
+| [1540](bug-1540-a-quote-lost-a-requests-reference.md) | A payment with a quote lacked its request's reference |
+| [1541](bug-1541-a-desk-that-paid-was-passed-over.md) | A desk that had paid was passed over |
+| [1542](bug-1542-a-revoked-token-keeps-a-funding-paying.md) | A cancelled funding stays `paying` once its token is revoked (open) |
+| [1543](bug-1543-a-currency-hid-a-split-amount.md) | A currency or a sign hid an amount that a comma had split (partly open) |
+| [1560](bug-1560-the-sdk-asked-a-left-out-node-for-ever.md) | The SDK asked a node that a restart had left out for ever |
+| [1590](bug-1590-a-paused-node-hid-its-hung-disk.md) | A node that was paused hid its hung disk |
+| [1591](bug-1591-a-payment-stays-pending-behind-cut-links.md) | A payment stays pending behind cut links |
+| [1620](bug-1620-a-search-for-a-restart-never-rested.md) | A search for a restart never rested |
+| [1621](bug-1621-a-stalled-firm-stopped-a-slow-clock.md) | Another firm's stall stopped a wallet with a slow clock |
+| [1622](bug-1622-an-old-restart-locked-a-new-wallet.md) | An old restart locked a new wallet |
 
 ## Superseded
 

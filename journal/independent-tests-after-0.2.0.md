@@ -17,6 +17,17 @@ Each test was made by someone who had not written the code, on the real programs
 | `0ae6cf61`, with the mend of 633 | The mends to the gateway, above all the spare copy, and their changed tests | 1060 to 1071. Nearly all are faults of those mends |
 | The same | The mends to nodes, and their changed tests | 1073 to 1078. The first was a fork, so the mend of 633 was undone |
 | The same | The mends to wallets and accounts, and their changed tests | 1086 to 1094. Two paid a key twice |
+| `b1076c98` | Clients' requests against every promise | 1301 to 1303 |
+| `b1076c98` | Restores, rebuilds and erasures | 1320 to 1333 |
+| `b1076c98` | Wallets and keys across restarts of the network | 1340 to 1350 |
+| `338808bb` | The mends to wallets and books | 1360 to 1366, and 1376 to 1378. Four came from a mend |
+| `303143b2` | Clients' requests against every promise, in six campaigns | 1501 and 1502 |
+| `303143b2` | The upgrade from 0.2.0, and the operators' tools | 1520 to 1523. All had worked in 0.2.0 |
+| `303143b2` | The gateway's API, its connectors and wallets, with the mends to quotes, payouts, the treasury and sponsored firms | 1540 to 1543 |
+| `1ad16495` | The mends to wallets and nodes, and their changed tests | 1620 to 1623. All came from a mend, or were made worse by one |
+| `1ad16495` | The mends to the gateway, and their changed tests | 1640 to 1644. Three came from a mend |
+
+Nobody independent has tried the mends of 1502, 1590, 1620 to 1622 or 1640. So no check of the promises has run on the final programs.
 
 For many mends, the independent test only ran the first case again: 310 to 312, 315, 321 to 323, 326 to 330, 332 to 334, 401 to 403, 405 and 408 to 410. Nobody independent has tried
 the mends of 1060 to 1094, the veto of a recovery (1100), or many of the 600s and 700s. The mends of 1003, 1042 to 1051 and 1125, and those to the treasury's old data, were only read.
@@ -25,13 +36,20 @@ the mends of 1060 to 1094, the veto of a recovery (1100), or many of the 600s an
 
 Of 217 promises, 85 held and 21 broke. Another 68 held in that check, but had a known bug which it did not stage, and 43 were not exercised. "Held" often rests on one plain case.
 Five of the 21 were false alarms: its clients never decided the credits that a restore had left for a person. At `c4a70cc3`, [159 held, 32 held in part, 12 broke and 14 were not exercised](promises-at-c4a70cc3.md).
+Two later checks ran on overloaded machines, and so could judge no bound of time. At `b1076c98`, [95 held, 74 held in part, 3 broke and 45 were not exercised](promises-at-b1076c98.md).
+At `303143b2`, [those figures were 91, 62, 3 and 61](promises-at-303143b2.md).
 
 ## Leads that nobody has followed
 
 - Bug 823 probably also follows from a plain disk budget, once 65,536 headers are pruned. By reading, it does so only while the archive is down: a pruned header is read in the background, and the next request is answered. That was not staged.
 - Some replies of gateways took over 21 s on starved processors. Only those in a stall were traced (1007).
-- The SDK's `exchange` may drop `wants.reference`.
 - An archive once failed its audit just after its node had crossed a restart by snapshot.
 - A gateway's reads once got `try_later` while `/ready` passed, as both its nodes restarted in a stall.
 - The first order after a restart that gave up a wallet's baton once ended `expired`.
 - `recovery send` of a superseded file says that the account has the key.
+- The lock-out of bug 1501 may also cover a needed validator's requests for batches and history.
+- After a restore, gateways twice logged a rival on another database that did not exist. With two databases, two customers once got one phone number.
+- Two kinds of database URL worked in 0.2.0 and once failed: `sslmode=require&sslrootcert=system`, and a Unix socket with `sslrootcert`. A gateway once did not start whose user could not read `pg_stat_activity`.
+- A folder that 0.2.0's `init` made, and nobody certified, no longer printed its `certify` command. A `--clean` dump of 0.2.0 in a named schema gave errors at `DROP SCHEMA`.
+- A `--sweep` of 20,000 customers can pass a node token's rate and fail, as it does in 0.2.0.
+- A desk's penalty is saved before the reply, so a hung database could lengthen a `try_later`.
