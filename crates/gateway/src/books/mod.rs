@@ -72,6 +72,7 @@ mod undecided;
 mod unkept;
 mod untallied;
 mod webhooks;
+mod whose;
 mod working;
 
 use std::convert::Infallible;

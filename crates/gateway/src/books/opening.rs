@@ -22,6 +22,7 @@ use super::review_ids::ReviewIds;
 use super::saving::Saver;
 use super::tables::{decode, encode};
 use super::unkept::Unkept;
+use super::whose::Whose;
 use super::working::WorkingSet;
 use crate::SetupError;
 use crate::database::{self, Database, Session};
@@ -88,22 +89,27 @@ impl Books {
         owner: Owner,
         opening: impl AsyncFnOnce(&Seeds) -> Result<Opening, SetupError>,
     ) -> Result<Books, SetupError> {
+        let keys = owner.seeds.first();
+        let whose = Whose {
+            network: owner.network,
+            firm: &owner.firm,
+            keys: &keys,
+        };
         if !database.is_salvage() {
+            if database.is_postgres() {
+                whose
+                    .refuse_second_books(&mut database.read().await?)
+                    .await?;
+            }
             admit_or_found(&database, &owner, opening).await?;
         }
         let database = database.guarded().with_spare(owner.spare_file());
         let mut session = database.read().await?;
         let sql = "SELECT firm, gateway_key, genesis FROM network";
         let (firm, key, genesis): (String, String, String) = session.one(sql, vec![]).await?;
-        let (genesis, keys) = (decode::<Genesis>(&genesis)?, owner.seeds.first());
-        for (is_same, what) in [
-            (genesis.hash() == owner.network, "network"),
-            (firm == owner.firm, "firm"),
-            (key == keys.identity().public().address(), "seed"),
-        ] {
-            if !is_same {
-                return Err(SetupError::OtherBooks(what));
-            }
+        let genesis = decode::<Genesis>(&genesis)?;
+        if let Some(what) = whose.differs_from(&firm, &key, &genesis) {
+            return Err(SetupError::OtherBooks(what));
         }
         let head = Arc::new(read_head(&mut session).await?);
         let (trust, rulebook) = read_proven(&mut session).await?;

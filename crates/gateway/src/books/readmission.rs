@@ -7,6 +7,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Books;
 use super::admission::{inspect, is_admitted, renew, setup_transaction};
+use super::whose::Whose;
 use crate::database::schema::{self, Contents};
 use crate::database::{DatabaseError, Result};
 
@@ -43,6 +44,12 @@ impl Books {
         if is_admitted(database, &mut session).await? {
             return Ok(());
         } else if inspect(database, &mut session).await? == Contents::Nothing {
+            let whose = Whose {
+                network: self.network,
+                firm: &self.firm,
+                keys: &self.keys,
+            };
+            whose.refuse_second_books(&mut session).await?;
             if empty_since
                 .insert(since.unwrap_or_else(Instant::now))
                 .elapsed()
