@@ -630,7 +630,7 @@ These verdicts are model-labelled. The reader wrote none of these changes and re
 | `a-node-shows-only-the-present-chain`, `a-snapshot-hides-no-change` | Bugs 545 and 1025 are no longer `racy`. A snapshot has three tries, not any number | Stricter |
 | `lost_and_replaced_keys`, `a_quorum_replaces_a_lost_key`, bug 1151 in `remittances` | Lost assertions and cases are back | Stricter. That of bug 1151 is `racy`, so it passes either way |
 | `details_outlast_a_restore` | Split in two. An import must fail where it succeeded (bug 1065) | As strict: no test was lost |
-| Its plots of bug 309, and `campaign_payouts.js` | Without a spare copy, a payee whose details were sent again is `declined`, where it had to be paid. Such rows are left out of the 90% that must be paid | **Looser on progress, and stricter on safety.** The documents say so, and the excuse covers only that payee during that payout |
+| Its plots of bug 309, and `campaign_payouts.js` | Without a spare copy, a payee whose details were sent again is `declined`, where it had to be paid. Such rows are left out of the 90% that must be paid | **Looser on progress, and stricter on safety.** The documents say so, and the excuse covers only that payee during that payout. At the reader's request it now applies only if the payee's firm keeps no spare copy, and the campaign prints how many rows it excused |
 | `best_quote` | A request is repeated while it gets `try_later` | **Slightly looser**: its first answer need not be final. Blame and balances are judged as before |
 | `a_hung_disk_sends_clients_away` | The hang is staged up to three times, if the node stopped serving | **Slightly looser**: a node that wrongly stops serving in some hangs would pass, since the test does not check that a pause was the cause. All nine replies are judged as before |
 | The node's `step_in` | Makes no real sync | As strict: those tests stage the disk's faults themselves, and hold no promise of time |

@@ -88,17 +88,33 @@ test("one who is created while no node gives its history is checked once a node 
   assert.equal(await pay("old"), "stale_key");
 });
 
-test("an import sweeps although every node has forgotten its old history (bug 1521)", { timeout: 600_000 }, async () => {
+/** The gateway lists a node that has forgotten its old history, and the `others`. */
+async function firmWithAForgetfulNode(folder, others = []) {
   const node = await LyingNode.before(site, network.nodes.find(({ name }) => name === "north-w1"));
-  const { firm } = await firmWithAPast("south", { nodes: [node.url], folder: "forgetful" });
+  const { firm } = await firmWithAPast("south", { nodes: [node.url, ...others], folder });
   const { address: account } = await firm.account();
   assert.ok(account);
   // Such a node answers as before for an account, which has no history.
   const forgotten = { status: 404, body: { code: "no_index", message: "It is forgotten.", retry: true } };
   node.lie = { unasked: { history: (path) => !path.includes(account) && forgotten } };
   await writeFile(join(firm.dir, "saver.csv"), "id\nsaver\n");
-  await trellis("gateway", "import", firm.config, join(firm.dir, "saver.csv"), "--sweep");
-  await eventually("it is credited", async () => (await firm.balances("saver")).USD === "1.30");
+  const sweep = () => trellis("gateway", "import", firm.config, join(firm.dir, "saver.csv"), "--sweep");
+  const untilCredited = () => eventually("it is credited", async () => (await firm.balances("saver")).USD === "1.30");
+  return { sweep, untilCredited };
+}
+
+test("an import sweeps although every node has forgotten its old history (bug 1521)", { timeout: 600_000 }, async () => {
+  const { sweep, untilCredited } = await firmWithAForgetfulNode("forgetful");
+  await sweep();
+  await untilCredited();
+});
+
+test("a gateway lists such a node, and one that is down", { timeout: 600_000 }, async (t) => {
+  const { sweep, untilCredited } = await firmWithAForgetfulNode("half-down", [`http://127.0.0.1:${site.ports(1)}`]);
+  await knownBug(1643, t.test.bind(t))("an import sweeps", async () => {
+    await assert.doesNotReject(sweep, /all were imported, and it is safe to run this again/);
+    await untilCredited();
+  });
 });
 
 test("an import asks for at most 1,000 histories a second, which leaves the gateway its share of a token's rate (bug 1523)", { timeout: 600_000 }, async () => {

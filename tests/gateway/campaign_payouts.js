@@ -68,9 +68,11 @@ export async function gatherPayouts({ firms, payments }, payouts, remittances) {
     record.end = (await read(firm, "/v1/payouts?limit=1000")).payouts.find(({ idempotency_key }) => idempotency_key === record.key);
     record.rows = await rowsOf(firm, record.end);
     // A number that was lost, and sent again after a payout with an approver was ordered, may have changed hands (bug 309).
+    // A spare copy says whose it was, so a payee's firm that keeps one has no such excuse.
     const isMeanwhile = ({ fromMs, untilMs }) => untilMs + CLOSE_TIME_LEAD_MS > record.end.created_ms && fromMs < record.endedMs;
     for (const it of record.planned.filter(({ item }) => record.plot === "approve" && item.firm && item.to !== "nobody")) {
-      it.isInDoubt = firms.find(({ name }) => name === it.item.firm).sentAgain.some((sent) => sent.customer === it.payee && isMeanwhile(sent));
+      const { options, sentAgain } = firms.find(({ name }) => name === it.item.firm);
+      it.isInDoubt = !options.keepsSpare && sentAgain.some((sent) => sent.customer === it.payee && isMeanwhile(sent));
     }
     for (const { row, payment } of record.rows.filter(({ status }) => status === "paid")) {
       const [{ payee, item }, answer] = [record.planned[row - 1], await read(firm, `/v1/payments/${payment}`)];
@@ -79,6 +81,8 @@ export async function gatherPayouts({ firms, payments }, payouts, remittances) {
     }
   }
 }
+
+const isExcused = (planned, { row, error }) => error === "declined" && planned[row - 1].isInDoubt;
 
 export function checkPayouts({ payouts, firms }, require) {
   for (const { key, sender, plot, planned, stopped, later, end, rows } of payouts) {
@@ -91,7 +95,7 @@ export function checkPayouts({ payouts, firms }, require) {
     const counts = Object.fromEntries(Object.keys(end.rows).map((name) => [name, rows.filter(({ status }) => name === status || name === "total").length]));
     const amount = paid.reduce((sum, { row }) => sum + Number(planned[row - 1].item.amount), 0).toFixed(2);
     require(isDeepStrictEqual([end.rows, end.paid_amount, rows.length], [counts, amount, planned.length]), "payout miscounted", key);
-    const judged = rows.filter(({ row, error }) => !(error === "declined" && planned[row - 1].isInDoubt));
+    const judged = rows.filter((row) => !isExcused(planned, row));
     for (const { row, status, error } of judged.filter(({ status, error }) => status !== "cancelled" && error !== "expired")) {
       require((error ?? status) === (planned[row - 1].item.to === "nobody" ? "unknown_payee" : "paid"), "row failed wrongly, or did not fail", `${key} ${row} ${error ?? status}`);
     }
@@ -101,4 +105,8 @@ export function checkPayouts({ payouts, firms }, require) {
   }
 }
 
-export const summarizePayouts = (payouts) => payouts.map(({ plot, stopped, end }) => `${plot} ${stopped?.rows.paid ?? "-"}/${end.rows.paid}`).join(", ");
+export function summarizePayouts(payouts) {
+  const paid = payouts.map(({ plot, stopped, end }) => `${plot} ${stopped?.rows.paid ?? "-"}/${end.rows.paid}`);
+  const excused = payouts.flatMap(({ planned, rows }) => rows.filter((row) => isExcused(planned, row)));
+  return `${paid.join(", ")}; declined rows excused: ${excused.length}`;
+}

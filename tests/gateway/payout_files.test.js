@@ -69,3 +69,15 @@ test("a key that has ordered a payout gives it for a doubtful file with the same
 knownBug(1543, test)("an amount that a comma splits after the name of any currency is refused", { timeout: 120_000 }, async () => {
   assert.equal((await order("to,note,amount\nana,Rs 1,200.00\n")).code, "bad_request");
 });
+
+const PLAIN_NOTES = [["Unit 4", "200.00"], ["UK 1", "300.00"], ["+254700000001", "50"], ["INV–12", "500.00"]];
+const withNotes = (write) => ["to,note,amount", ...PLAIN_NOTES.map(([note, amount]) => `ana,${write(note)},${amount}`), ""].join("\n");
+
+test("a note that resembles the start of an amount is paid if it has quotes", { timeout: 120_000 }, async () => {
+  assert.equal((await order(withNotes((note) => `"${note}"`))).amount, "1050.00");
+});
+
+knownBug(1641, test)("a note such as `Unit 4` needs no quotes before an amount", { timeout: 120_000 }, async () => {
+  const { amount, message } = await order(withNotes((note) => note));
+  assert.equal(amount, "1050.00", message);
+});

@@ -25,3 +25,19 @@ fn a_ledger_whose_seals_never_come_is_asked_for_again_and_keeps_no_other_out() {
     assert!(sent_in_a_minute(&requests, 1, false) >= 60);
     assert!(requests.admit(7, Instant::now()));
 }
+
+#[test]
+#[should_panic(expected = "the other ledger was kept out")] // Expected to fail: bug 1623.
+fn sixty_ledgers_whose_seals_never_come_keep_no_other_out() {
+    const OTHER: u64 = 1_000;
+    let (requests, began) = (SealRequests::default(), Instant::now());
+    // Its client comes after 10 s, waits for 10 s, and is the last to ask each time.
+    let is_asked_for = (0..100).any(|poll| {
+        let now = began + Duration::from_millis(200) * poll;
+        for ledger in 0..60 {
+            requests.admit(ledger, now);
+        }
+        poll >= 50 && requests.admit(OTHER, now)
+    });
+    assert!(is_asked_for, "the other ledger was kept out");
+}
