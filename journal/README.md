@@ -193,6 +193,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [promises-at-c4a70cc3](promises-at-c4a70cc3.md) | An independent verdict on each of the 217 promises |
 | [promises-at-b1076c98](promises-at-b1076c98.md) | The same for a later build, on an overloaded machine |
 | [promises-at-303143b2](promises-at-303143b2.md) | The same again, after more mends |
+| [promises-at-bac38c5d](promises-at-bac38c5d.md) | The recorded runs alone, after all mends but that of bug 1680 |
 | [seeds-at-303143b2](seeds-at-303143b2.md) | No decision: more fresh seeds, and the one that failed |
 | [seeds-and-the-lab-at-b1076c98](seeds-and-the-lab-at-b1076c98.md) | No decision: fresh seeds of the simulator, and why the lab's tests fail on an overloaded machine |
 | [what-the-mends-cost](what-the-mends-cost.md) | Keep the checks on a payment's path, which take the p99 within a firm from 1.1 to 2.1 s |
@@ -781,6 +782,9 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1642](bug-1642-two-requests-at-once-mislead-an-erasure.md) | After two requests at once, an erasure wipes another customer's entries (open) |
 | [1643](bug-1643-a-silent-node-stops-a-sweep.md) | On nodes that forget, a sweep fails while one listed node is down (open) |
 | [1644](bug-1644-tables-without-comments-are-called-foreign.md) | The books' own tables are called foreign once their comments are gone |
+| [1660](bug-1660-a-remittances-waits-add-up.md) | A remittance's waits add up |
+| [1680](bug-1680-new-books-needed-the-catalog.md) | New books needed the right to read PostgreSQL's catalog |
+| [1681](bug-1681-a-slow-clock-hides-a-stall.md) | A slow clock hides that a wallet's first node is stalled |
 
 ## Superseded
 

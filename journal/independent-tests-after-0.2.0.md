@@ -26,8 +26,10 @@ Each test was made by someone who had not written the code, on the real programs
 | `303143b2` | The gateway's API, its connectors and wallets, with the mends to quotes, payouts, the treasury and sponsored firms | 1540 to 1543 |
 | `1ad16495` | The mends to wallets and nodes, and their changed tests | 1620 to 1623. All came from a mend, or were made worse by one |
 | `1ad16495` | The mends to the gateway, and their changed tests | 1640 to 1644. Three came from a mend |
+| `bac38c5d` | [Clients' requests against the promises](promises-at-bac38c5d.md), in five campaigns | 1660 |
+| `bac38c5d` | The mends of 1502, 1620 to 1622 and 1640, and changed tests | 1680, which came from a mend, and 1681 |
 
-Nobody independent has tried the mends of 1502, 1590, 1620 to 1622 or 1640. So no check of the promises has run on the final programs.
+Nobody independent has tried the mends of 1590 and 1680.
 
 For many mends, the independent test only ran the first case again: 310 to 312, 315, 321 to 323, 326 to 330, 332 to 334, 401 to 403, 405 and 408 to 410. Nobody independent has tried
 the mends of 1060 to 1094, the veto of a recovery (1100), or many of the 600s and 700s. The mends of 1003, 1042 to 1051 and 1125, and those to the treasury's old data, were only read.

@@ -154,3 +154,14 @@ Two failures were seen once each, at a load average above 100, and their gateway
 | `faults.test.js` | 20 or more reviews "left open", which "await the gateway" | **No cause.** Pauses between attempts end at 60 s, and the test waits 120 s, so those alone do not explain it. On two cores with 2 to 8 ms added to each sync, the queue was empty by the campaign's end. Two harsher runs failed earlier, in the harness: on one core it starved, and with 5 to 40 ms a sync its PostgreSQL was down or recovering for over two minutes |
 
 `campaign.js --spare 1` keeps the spare copies through restores. Its first run found [bug 1421](bug-1421-an-expired-remittance-got-its-payees-name.md).
+
+## A restart with one survivor in place of two
+
+`a-wallet-goes-by-the-present-chain` once saw both wallets pay twice from a backup. It plans its restart just after it has started the two survivors, and `recover plan` counts only firms that the node is linked with.
+We staged a plan with one survivor, and the same three tests failed in the same way. That is what is left of bug 1364, which has its own test. The run that failed kept no plan, so the cause is inferred.
+The harness now plans again until the plan names all the survivors that the test asked for. No assertion changed. Nobody independent has read this change.
+
+## A sponsor's 33rd account
+
+`details_outlast_a_restore` failed in every full run. Each of its tests opens an account, a sponsor may have 32, and the file had grown to 33 tests. It is now two files, each with its own network.
+A gateway that never gets ready now shows the end of its log, which had named the cause.

@@ -110,3 +110,12 @@ knownBug(1644, test)("the books know their own tables after a restore without co
   const refusal = await firm.importCustomers(["cy,,"]).catch((error) => (/need the name/.test(error.stderr) ? error.stderr : Promise.reject(error)));
   assert.equal(refusal, undefined);
 });
+
+test("a user who may not read the catalog begins books (bug 1680)", LIMIT, async () => {
+  const database = await startPostgres(site, "hardened");
+  await database.execute("CREATE ROLE clerk LOGIN; GRANT ALL ON SCHEMA public TO clerk; REVOKE SELECT ON pg_attribute FROM PUBLIC");
+  const firm = new Firm(site, network, "south", { ...database, location: database.location.replace("//trellis@", "//clerk@") }, { folder: "hardened-south" });
+  await firm.configure([]);
+  await firm.importCustomers(["ann,,"]);
+  assert.deepEqual(await database.query("SELECT id FROM posted_customers"), [{ id: "ann" }]);
+});

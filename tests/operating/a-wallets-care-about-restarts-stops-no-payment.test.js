@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Key, Network, Wallet } from "../../sdk/dist/src/index.js";
+import { knownBug } from "../known_bugs.js";
 import { slowClock } from "../slow_clock.js";
 import { lyingNode, memoryJournal, program } from "../wallets/users.js";
 import { Firms, allNeed, eventually } from "./firms.js";
@@ -56,6 +57,24 @@ test("a slow clock stops no payment while the map's first firm is stalled (bug 1
   await t.test("in the SDK", async (t) => {
     shiftClock(t, -DAY_S);
     assert.equal(await sdk.pay("rent"), "confirmed");
+  });
+});
+
+test("a wallet whose first node shows an old ledger", { timeout: 300_000 }, async (t) => {
+  const it = await Firms.found(t, allNeed(3, [..."abcd"]));
+  const anHourOld = (path, reply) => void (path === "/v1/network" && (reply.close_time_ms -= 3_600_000));
+  const wallet = await makeSdkWallet(t, it, ["a-1", "b-1"]);
+  const nodes = [await lyingNode(it, { api: it.url("a-1") }, anHourOld, { forSdk: true }), it.url("b-1")];
+
+  await t.test("pays at the other", async () => {
+    await wallet.connect(nodes);
+    assert.equal(await wallet.pay("tea"), "confirmed");
+  });
+  // A slow first reply sends it to the sound node by chance.
+  await knownBug(1681, t.test.bind(t), { racy: true })("does so with a slow clock too", async (t) => {
+    shiftClock(t, -DAY_S);
+    await wallet.connect(nodes);
+    assert.equal(await wallet.pay("rent"), "confirmed");
   });
 });
 

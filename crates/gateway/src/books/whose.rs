@@ -30,6 +30,11 @@ impl Whose<'_> {
         if session.either(false, true) || session.has_table("_sqlx_migrations").await? {
             return Ok(());
         }
+        // A user need not be allowed to read the catalog, if there is nothing to look for.
+        let several = "SELECT 1 WHERE cardinality(current_schemas(false)) > 1";
+        if session.first::<()>(several, vec![]).await?.is_none() {
+            return Ok(());
+        }
         let readable = "SELECT quote_ident(nspname) FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
             WHERE nspname = ANY ((current_schemas(false))[2:]) AND relname = 'network' AND relkind = 'r'
             AND has_table_privilege(pg_class.oid, 'SELECT') AND 3 = (SELECT count(*) FROM pg_attribute
