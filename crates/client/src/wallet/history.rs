@@ -180,8 +180,11 @@ impl History<'_> {
 
     async fn examine_at(&self, node: &Client, since: u64, also: Also) -> Reading {
         self.notary.admit_quickly(node).await?;
-        if also.is_thorough {
+        if also.is_thorough && (since > 0 || also.checks_batons) {
             self.notary.note_restarts_at(node).await?;
+        } else if also.is_thorough {
+            // A new journal reads all the history anyway. It only must not take an old restart for a new one later.
+            self.notary.note_restarts_once(node).await?;
         }
         if let Some(ms) = also.closed_after_ms
             && node.network().await?.close_time_ms <= ms
