@@ -165,3 +165,8 @@ The harness now plans again until the plan names all the survivors that the test
 
 `details_outlast_a_restore` failed in every full run. Each of its tests opens an account, a sponsor may have 32, and the file had grown to 33 tests. It is now two files, each with its own network.
 A gateway that never gets ready now shows the end of its log, which had named the cause.
+
+## The lab's fault tests as the lanes open
+
+Two of them failed in a run in which their 270 nodes started in the same second as the tests of five other lanes. In both, no ledger closed in the first 4 s, before any fault, and the checker found no violation.
+We infer that the start of so many programs starved them. The step `lab` now runs alone, before the lanes open, which adds about four minutes. No test changed.

@@ -1,6 +1,6 @@
 need jq jq
 [[ -n ${POSTGRES_BIN:-} ]] || need pg_ctlcluster postgresql
-lane lab
+# It has no lane. Its fault tests start 270 nodes at once, and need ledgers within their first seconds.
 build
 tests=$(integration_tests '. == "trellis-lab"')
 cargo_test $tests
