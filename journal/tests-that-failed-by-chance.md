@@ -166,7 +166,23 @@ The harness now plans again until the plan names all the survivors that the test
 `details_outlast_a_restore` failed in every full run. Each of its tests opens an account, a sponsor may have 32, and the file had grown to 33 tests. It is now two files, each with its own network.
 A gateway that never gets ready now shows the end of its log, which had named the cause.
 
-## The lab's fault tests as the lanes open
+## The lab's fault tests starved each other
 
 Two of them failed in a run in which their 270 nodes started in the same second as the tests of five other lanes. In both, no ledger closed in the first 4 s, before any fault, and the checker found no violation.
-We infer that the start of so many programs starved them. The step `lab` now runs alone, before the lanes open, which adds about four minutes. No test changed.
+We blamed the other lanes, and had the step `lab` run alone. That guess was wrong, or at best half right: the step failed again in CI, whose log had lost the names of the tests.
+
+So we ran the fault tests in a loop, beside a probe that timed a sync ten times a second. Other work used about a quarter of the 32 cores, and eight more networks ran during most of the first six runs.
+
+| Networks at once | Processors in use | A validator's mean sync | The median payment, before any fault | Runs of all 18 tests |
+| --- | --- | --- | --- | --- |
+| 18 | 85 to 95% | 12 to 65 ms | 2.7 to 15 s | 2 of 8 failed, one test and six. In the worse one, the probe's sync took up to 2.8 s |
+| 4 | Up to about 50% | 0.7 to 1.0 ms, but in the test of slow disks | 0.58 to 0.63 s | 1 of 1 passed |
+
+The times are from one run of each. The tests starved each other, and most allow only 4 to 6 s between two faults. The checker found no violation in any run.
+The step now runs one test for each eight cores, which adds about four minutes. No test's limits, timing, workload or seed changed.
+
+## Too few remittances among restores
+
+With six lanes open and other work beside them, the processors were 80 to 93% busy for seven minutes. The campaign with restores then confirmed 958 of 1,066 remittances, where it needs 960. They last 10 s there, and 183 orders had expired.
+On a machine that was about half busy, it confirmed 1,045 and 1,062. It now runs in the step `timed`, which takes one file at a time. The other steps share four lanes in place of six, and the gateway's lane runs four files at once in place of five.
+No assertion changed.

@@ -14,4 +14,4 @@ build
 sync --file-system . "$TEST_RUN"
 cd tests
 mapfile -t files < <(grep -l "$NEEDS_A_CALM_DISK" gateway/*.test.js)
-CHROMIUM=$(command -v "${CHROMIUM:-chromium}") node_test --test-concurrency=$(($(nproc) >= 24 ? 2 : 1)) "${files[@]}"
+CHROMIUM=$(command -v "${CHROMIUM:-chromium}") node_test --test-concurrency=1 "${files[@]}"

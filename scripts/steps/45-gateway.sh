@@ -14,4 +14,4 @@ build
 cd tests
 # The step `timed` has the others.
 mapfile -t files < <(grep -L "$NEEDS_A_CALM_DISK" gateway/*.test.js)
-CHROMIUM=$(command -v "${CHROMIUM:-chromium}") node_test --test-concurrency=$(($(nproc) >= 24 ? 5 : $(nproc) > 4 ? 3 : 1)) "${files[@]}"
+CHROMIUM=$(command -v "${CHROMIUM:-chromium}") node_test --test-concurrency=$(($(nproc) >= 24 ? 4 : $(nproc) > 4 ? 3 : 1)) "${files[@]}"

@@ -1,6 +1,6 @@
 need_go
 need sqlite3 sqlite3
-lane lab
+lane cli
 build
 cd outside-check
 go test ./...

@@ -5,6 +5,6 @@ need openssl openssl
 need pg_ctlcluster postgresql
 need python3 python3
 sdk_build
-lane open-bugs
+lane cli
 build
 node_test tests/open-bugs/open_bugs.test.js

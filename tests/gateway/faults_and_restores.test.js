@@ -1,4 +1,5 @@
 // The campaign of faults.test.js, in which each firm's database also goes back in time, twice.
+// Needs a calm disk: remittances last only 10 s here, and nine in ten must go through.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
