@@ -64,6 +64,7 @@ pub async fn salvage(database: &Database, session: &mut Session) -> Result<()> {
         }
     }
     session.migrate().await?;
+    session.make_lost_functions().await?;
     // Nothing says which rows of the spare copies are among those that are missing.
     session
         .script("DELETE FROM spare_marks; DELETE FROM spare_receipts")

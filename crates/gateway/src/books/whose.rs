@@ -31,8 +31,9 @@ impl Whose<'_> {
             return Ok(());
         }
         // A user need not be allowed to read the catalog, if there is nothing to look for.
-        let several = "SELECT 1 WHERE cardinality(current_schemas(false)) > 1";
-        if session.first::<()>(several, vec![]).await?.is_none() {
+        let any = "SELECT 1 FROM unnest((current_schemas(false))[2:]) AS later
+            WHERE has_table_privilege(to_regclass(quote_ident(later) || '.network'), 'SELECT')";
+        if !session.finds(any).await? {
             return Ok(());
         }
         let readable = "SELECT quote_ident(nspname) FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace

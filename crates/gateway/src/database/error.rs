@@ -12,10 +12,13 @@ const TLS_HINT: &str = "; a server on another machine must show a certificate fo
     URL for your own authority, or ?sslmode=disable if you trust the network with the customers' money";
 const SELF_SIGNED_HINT: &str = "; the server shows an authority's certificate as its own. Make it again with \
     `openssl req -x509 -addext basicConstraints=CA:FALSE -addext subjectAltName=DNS:HOST`, and name that in sslrootcert";
+const RIGHTS_HINT: &str = "; the gateway's user must own the books' tables or be a member of the role that does, and needs \
+    CREATE on their schema and SELECT on pg_stat_activity, pg_trigger and pg_index. See \"Rights\" in docs/gateway/running.md";
 const FILE_HINT: &str = "; stop the gateway, delete the files beside it whose names end in -wal and -shm, and then copy a \
     backup over it. See docs/gateway/restores.md";
 /// What `books_must_be_admitted` raises, a missing table, and a missing function.
 const UNADMITTED_SQLSTATES: [&str; 3] = ["55T01", "42P01", "42883"];
+const INSUFFICIENT_PRIVILEGE: &str = "42501";
 const SQLITE_CORRUPT: &str = "11";
 const SQLITE_NOT_A_DATABASE: &str = "26";
 const SQLITE_CORRUPT_INDEX: &str = "779";
@@ -59,9 +62,11 @@ fn hint(error: &sqlx::Error) -> &'static str {
             SELF_SIGNED_HINT
         }
         error if refuses_a_certificate(error) => TLS_HINT,
-        sqlx::Error::Database(error) if error.code().as_deref() == Some(SQLITE_CORRUPT) => {
-            FILE_HINT
-        }
+        sqlx::Error::Database(error) => match error.code().as_deref() {
+            Some(SQLITE_CORRUPT) => FILE_HINT,
+            Some(INSUFFICIENT_PRIVILEGE) => RIGHTS_HINT,
+            _ => "",
+        },
         _ => "",
     }
 }

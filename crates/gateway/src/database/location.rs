@@ -14,6 +14,8 @@ const FILE_ENDINGS: [&str; 3] = [".sqlite", ".sqlite3", ".db"];
 /// The ones that sqlx acts on. It passes over any other.
 const PARAMETERS: &str = "sslmode sslrootcert sslcert sslkey host hostaddr port dbname user password application_name \
     options statement-cache-capacity ssl-mode ssl-root-cert ssl-ca ssl-cert ssl-key";
+/// The `sslrootcert` that names no file, but the authorities that the system trusts.
+const SYSTEM: &str = "system";
 
 pub fn is_url(location: &str) -> bool {
     location.contains("://")
@@ -94,35 +96,41 @@ fn server(location: &str) -> Result<PgConnectOptions> {
         true => server.get_ssl_mode(),
         false => PgSslMode::VerifyFull,
     };
-    let names_authority = ["sslrootcert", "ssl-root-cert", "ssl-ca"]
-        .map(parameter)
-        .iter()
-        .any(Option::is_some);
-    with_authorities(server.ssl_mode(mode), names_authority)
+    let authority = (url.query_pairs())
+        .filter(|(name, _)| ["sslrootcert", "ssl-root-cert", "ssl-ca"].contains(&&**name))
+        .last()
+        .map(|(_, value)| value);
+    let server = server.ssl_mode(mode);
+    Ok(with_authorities(server, authority.as_deref()))
 }
 
-/// An authority that the URL names is the only one, and must have signed, as for `psql`. Otherwise the system's count.
-fn with_authorities(server: PgConnectOptions, names_authority: bool) -> Result<PgConnectOptions> {
-    use PgSslMode::{Allow, Disable, Prefer, Require, VerifyCa, VerifyFull};
-    match server.get_ssl_mode() {
-        Disable | Allow if names_authority => Err(unfit(
-            "the URL's parameter \"sslrootcert\" would have no effect with that sslmode; take it out",
-        )),
-        Prefer | Require if names_authority => Ok(server.ssl_mode(VerifyCa)),
-        VerifyCa | VerifyFull
-            if !names_authority && std::env::var_os("PGSSLROOTCERT").is_none() =>
-        {
-            let in_pem = |it| {
-                let text = BASE64_STANDARD.encode(it);
-                format!("-----BEGIN CERTIFICATE-----\n{text}\n-----END CERTIFICATE-----\n")
-            };
-            let mut known = rustls_native_certs::load_native_certs().certs;
-            // sqlx would give up at the first that it cannot read.
-            known.retain(|it| rustls::RootCertStore::empty().add(it.clone()).is_ok());
-            Ok(server.ssl_root_cert_from_pem(String::from_iter(known.iter().map(in_pem)).into()))
+/// An `authority` that the URL names is the only one, and must have signed, as for `psql`. Otherwise the system's count.
+fn with_authorities(server: PgConnectOptions, authority: Option<&str>) -> PgConnectOptions {
+    use PgSslMode::{Prefer, Require, VerifyCa, VerifyFull};
+    let is_socket = server.get_socket().is_some() || server.get_host().starts_with('/');
+    match (server.get_ssl_mode(), authority) {
+        // PostgreSQL offers no TLS there.
+        (Prefer, _) if is_socket => server,
+        // Those sign for anyone, so only the name proves something.
+        (Prefer | Require, Some(SYSTEM)) => with_system_authorities(server.ssl_mode(VerifyFull)),
+        (Prefer | Require, Some(_)) => server.ssl_mode(VerifyCa),
+        (VerifyCa | VerifyFull, Some(SYSTEM)) => with_system_authorities(server),
+        (VerifyCa | VerifyFull, None) if std::env::var_os("PGSSLROOTCERT").is_none() => {
+            with_system_authorities(server)
         }
-        _ => Ok(server),
+        _ => server,
     }
+}
+
+fn with_system_authorities(server: PgConnectOptions) -> PgConnectOptions {
+    let in_pem = |it| {
+        let text = BASE64_STANDARD.encode(it);
+        format!("-----BEGIN CERTIFICATE-----\n{text}\n-----END CERTIFICATE-----\n")
+    };
+    let mut known = rustls_native_certs::load_native_certs().certs;
+    // sqlx would give up at the first that it cannot read.
+    known.retain(|it| rustls::RootCertStore::empty().add(it.clone()).is_ok());
+    server.ssl_root_cert_from_pem(String::from_iter(known.iter().map(in_pem)).into())
 }
 
 fn is_this_machine(host: &str) -> bool {
@@ -152,6 +160,10 @@ mod tests {
             ("postgres://127.0.0.1/books", "Prefer"),
             ("postgres://[::1]/books", "Prefer"),
             ("postgres:///books?host=/run/postgresql", "Prefer"),
+            ("postgres:///books?host=/run&sslrootcert=ca", "Prefer"),
+            ("postgres://127.0.0.1/books?sslrootcert=ca", "VerifyCa"),
+            ("postgres://db.invalid/books?sslrootcert=ca", "VerifyFull"),
+            ("postgres://[::1]/books?sslrootcert=system", "VerifyFull"),
         ] {
             let found = server(url).unwrap().get_ssl_mode();
             assert_eq!(format!("{found:?}"), mode, "{url}");

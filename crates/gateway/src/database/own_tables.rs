@@ -7,6 +7,7 @@ use super::tallies;
 
 /// The comment on each table that a migration may drop.
 const MARK: &str = "Trellis keeps this table";
+const FUNCTIONS: &str = "books_are_admitted books_must_be_admitted books_tally books_keep_erased";
 
 /// With the migration that makes each. The older ones are never dropped or taken over.
 fn droppable() -> impl Iterator<Item = (i64, &'static str)> {
@@ -31,5 +32,21 @@ pub async fn check(session: &mut Session, done: &[i64]) -> Result<()> {
 pub async fn mark(session: &mut Session) -> Result<()> {
     let comment = |(_, name)| format!("COMMENT ON TABLE {name} IS '{MARK}';");
     let sql = String::from_iter(droppable().map(comment));
+    session.script(&sql).await.map(drop)
+}
+
+/// Gives what migrations have made to the role that owns the older tables, so that its other members can still use the books.
+/// Where that is not allowed, it all stays this user's.
+pub async fn hand_over(session: &mut Session) -> Result<()> {
+    let tables = droppable().map(|(_, name)| format!("TABLE {name}"));
+    let functions = FUNCTIONS.split(' ').map(|it| format!("FUNCTION {it}()"));
+    let give = |it| format!("EXECUTE 'ALTER {it} OWNER TO ' || keeper::text;");
+    let steps = String::from_iter(tables.chain(functions).map(give));
+    let sql = format!(
+        "DO $$ DECLARE keeper regrole; BEGIN
+             SELECT relowner INTO keeper FROM pg_class WHERE oid = 'posted_head'::regclass;
+             IF pg_has_role(keeper, 'USAGE') THEN {steps} END IF;
+         EXCEPTION WHEN insufficient_privilege THEN NULL; END $$"
+    );
     session.script(&sql).await.map(drop)
 }

@@ -40,7 +40,26 @@ impl Session {
         self.apply(self.migrations()).await?;
         if is_postgres {
             own_tables::mark(self).await?;
+            own_tables::hand_over(self).await?;
         }
+        tallies::begin_missing(self).await
+    }
+
+    /// A dump of tables alone, as by `pg_dump -t`, lacks the migrations' functions, and so loses the triggers that call them.
+    /// Call it after [`Session::migrate`].
+    pub async fn make_lost_functions(&mut self) -> Result<()> {
+        let lost = "SELECT 1 WHERE to_regproc('books_tally') IS NULL";
+        if self.either(false, true) || !self.finds(lost).await? {
+            return Ok(());
+        }
+        let migrations = self.migrations();
+        // In those files, each is a paragraph of its own.
+        let paragraphs = (migrations.iter()).flat_map(|it| it.sql.as_str().split("\n\n"));
+        let makes_one =
+            |it: &&str| it.contains("CREATE OR REPLACE FUNCTION") || it.contains("CREATE TRIGGER");
+        let sql = Vec::from_iter(paragraphs.filter(makes_one)).join("\n");
+        self.script(&sql).await?;
+        own_tables::hand_over(self).await?;
         tallies::begin_missing(self).await
     }
 
@@ -159,13 +178,17 @@ async fn check_key(session: &mut Session, table: &str) -> Result<()> {
 }
 
 /// It gives way before PostgreSQL looks for a deadlock, which it might end by undoing a restore. But autovacuum gives way only
-/// to one that has waited longer than that.
+/// to one that has waited longer than that. A user who may not see locks tries again until autovacuum has ended.
 async fn lock(session: &mut Session, tables: &[Tallied]) -> Result<()> {
+    let sees_locks = "SELECT 1 WHERE has_table_privilege('pg_locks', 'SELECT') AND has_table_privilege('pg_database', 'SELECT')";
+    let outwait_autovacuum = match session.finds(sees_locks).await? {
+        true => "SELECT set_config('lock_timeout', (setting::int + 2000)::text, true) FROM pg_settings WHERE name = 'deadlock_timeout' AND EXISTS (
+            SELECT FROM pg_locks JOIN pg_database ON oid = database WHERE datname = current_database() AND mode = 'ShareUpdateExclusiveLock');",
+        false => "",
+    };
     let names = Vec::from_iter(tables.iter().map(|it| it.0)).join(", ");
     let sql = format!(
-        "SET LOCAL lock_timeout = '500ms';
-         SELECT set_config('lock_timeout', (setting::int + 2000)::text, true) FROM pg_settings WHERE name = 'deadlock_timeout' AND EXISTS (
-             SELECT FROM pg_locks JOIN pg_database ON oid = database WHERE datname = current_database() AND mode = 'ShareUpdateExclusiveLock');
+        "SET LOCAL lock_timeout = '500ms'; {outwait_autovacuum}
          LOCK posted_head IN EXCLUSIVE MODE; LOCK {names} IN SHARE ROW EXCLUSIVE MODE"
     );
     session.script(&sql).await.map(drop)

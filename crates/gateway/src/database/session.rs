@@ -193,7 +193,8 @@ impl Session {
     pub async fn without_haste(mut self) -> Result<Session> {
         let sql =
             "SELECT set_config(name, reset_val, true) FROM pg_settings WHERE name LIKE 'enable_%'
-            UNION SELECT set_config('idle_in_transaction_session_timeout', '1h', true)";
+            UNION SELECT set_config('idle_in_transaction_session_timeout', '1h', true)
+            UNION SELECT set_config('statement_timeout', '1h', true)";
         self.execute(self.either(sql, "SELECT 1"), vec![]).await?;
         Ok(self.unhurried())
     }
