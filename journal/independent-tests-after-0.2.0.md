@@ -51,7 +51,6 @@ At `303143b2`, [those figures were 91, 62, 3 and 61](promises-at-303143b2.md).
 - `recovery send` of a superseded file says that the account has the key.
 - The lock-out of bug 1501 may also cover a needed validator's requests for batches and history.
 - After a restore, gateways twice logged a rival on another database that did not exist. With two databases, two customers once got one phone number.
-- Two kinds of database URL worked in 0.2.0 and once failed: `sslmode=require&sslrootcert=system`, and a Unix socket with `sslrootcert`. A gateway once did not start whose user could not read `pg_stat_activity`.
-- A folder that 0.2.0's `init` made, and nobody certified, no longer printed its `certify` command. A `--clean` dump of 0.2.0 in a named schema gave errors at `DROP SCHEMA`.
+- A `--clean` dump of 0.2.0 in a named schema gave errors at `DROP SCHEMA`.
 - A `--sweep` of 20,000 customers can pass a node token's rate and fail, as it does in 0.2.0.
 - A desk's penalty is saved before the reply, so a hung database could lengthen a `try_later`.

@@ -34,6 +34,17 @@ test("a gateway asks for an empty account's certificate only for the seed that `
   assert.match(said, /If an earlier gateway has used the seed/);
 });
 
+test("a folder that release 0.2.0 made, and nobody has certified", { timeout: 600_000 }, async (t) => {
+  const firm = new Firm(site, network, "east", sqliteFile(site, "unnoted"), { folder: "unnoted" });
+  await firm.configure([]);
+  for (const file of ["certificate.json", "made-by-init"]) await rm(join(firm.dir, file));
+  const said = await trellis("gateway", firm.config).catch(({ stderr }) => stderr);
+  assert.match(said, /run the `certify` command that `init` printed/);
+  await knownBug(1744, t.test.bind(t))("prints its command", () => assert.match(said, /--gateway-key/));
+  await firm.certify(firm.gatewayKey);
+  await firm.importCustomers(["ann,,"]);
+});
+
 /** Before its books begin, two customers' addresses get money, and one pays the other. */
 async function firmWithAPast(name, options) {
   const firm = new Firm(site, network, name, sqliteFile(site, options?.folder ?? name), options);
