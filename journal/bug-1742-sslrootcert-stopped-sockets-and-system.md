@@ -9,6 +9,6 @@
 **The fix.** As for `psql`, it has no effect on a socket or with those two modes. `system` means the system's authorities. They sign for anyone, so `prefer` and `require` then check the server's name too.
 
 **What we keep.** Release 0.2.0 ignored `sslrootcert` with `prefer` and `require`. A server that the named authority has not signed is still refused, and so is one on TCP without TLS. That includes two of the tester's
-six URLs, which gave `system` for a server with a private authority. To take them would bring bug 423 back, so the changelog has the step.
+six URLs, which gave `system` for a server with a private authority. To take them would bring bug 423 back, so the changelog has the step. For the same reason, `PGSSLROOTCERT` replaces the system's authorities, where 0.2.0 added it to them.
 
 **The tests** are in `tests/gateway/database_setups.test.js`, and failed before the fix.

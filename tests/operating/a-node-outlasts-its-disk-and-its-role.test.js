@@ -113,6 +113,15 @@ test("in a network of five firms that need four", async (t) => {
     await eventually("it refuses a caller with no token", async () => (await it.get("e-1", "/v1/outputs/0")).code === "unauthorized");
   });
 
+  await knownBug(1747, t.test.bind(t))("one that never had a token opens again by its configuration alone", async () => {
+    await it.stop("e-1");
+    it.configure("e-1", (text) => text.replace("[api]\n", "[api]\nrequire_tokens = false\n"));
+    it.start("e-1");
+    let reply;
+    await eventually("it answers", async () => Object.keys((reply = await it.info("e-1"))).length);
+    assert.notEqual(reply.code, "unauthorized");
+  });
+
   await t.test("a payment that waited through a halt gets a receipt after the restart", async () => {
     await it.untilVoting("a-1", "b-1", "c-1", "d-1");
     await it.kill("d-1", "e-1", "e-2");

@@ -1,0 +1,11 @@
+# Bug 1747: one start leaves a node's API closed
+
+**Who found it.** An independent test of set-ups that worked in release 0.2.0.
+
+**How it showed.** A node with `allow_hosts` and no clients ran the new program once. Its API then stayed closed after `require_tokens = false`, and under 0.2.0.
+
+**The cause.** Such a node now requires tokens (bug 422), and a node that has required them leaves marks, so that no later slip in its configuration opens it.
+
+**It stays open,** as a break that we keep. Without the marks, a node behind a proxy would open once `allow_hosts` was taken out. No mend was tried. The log names the three files, and the changelog has the step.
+
+**The test** is in `tests/operating/a-node-outlasts-its-disk-and-its-role.test.js`, and is expected to fail.
