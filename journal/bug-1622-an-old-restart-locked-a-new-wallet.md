@@ -6,7 +6,7 @@
 
 **The cause.** To save a request, a journal's first check did not look for restarts. A later one found the restart, took it for new, and read history again from before it.
 
-**The fix.** The first check looks too. In Rust it asks only one node, since asking each witness took a first payment to 30 requests, and `dust_hides_no_money` allows 29.
+**The fix.** The first check looks too, at each node that it reads. Asking only one, to save requests, caused [bug 1721](bug-1721-a-left-out-node-hid-an-old-restart.md).
 
 **What is left.** A journal from 0.2.0 has noted no restart. At such nodes it can ask for a `resume` once, as in [bug 1522](bug-1522-a-whole-journal-is-called-behind.md). That follows from the code, and was not staged.
 

@@ -8,4 +8,4 @@
 
 **It is open,** and no fix was tried.
 
-**The test** is in `tests/operating/a-wallets-care-about-restarts-stops-no-payment.test.js`, and is expected to fail. It showed the bug in 4 runs of 4, but is marked `racy`, since a slow first reply sends the wallet to its sound node.
+**The test** is in `tests/operating/a-wallets-care-about-restarts-stops-no-payment.test.js`, and is expected to fail. A slow first reply would send the wallet to its sound node, so the test gives that reply without any wait.

@@ -70,8 +70,18 @@ test("a wallet whose first node shows an old ledger", { timeout: 300_000 }, asyn
     await wallet.connect(nodes);
     assert.equal(await wallet.pay("tea"), "confirmed");
   });
-  // A slow first reply sends it to the sound node by chance.
-  await knownBug(1681, t.test.bind(t), { racy: true })("does so with a slow clock too", async (t) => {
+  await knownBug(1681, t.test.bind(t))("does so with a slow clock too", async (t) => {
+    const wallet = await makeSdkWallet(t, it, ["a-1", "b-1"]);
+    const [{ fetch }, oldTip] = [globalThis, await (await globalThis.fetch(`${nodes[0]}/v1/network`)).text()];
+    // A slow reply must not send it to the sound node by chance. So the first node's time comes without any wait, and until
+    // the payment is signed the sound node tells only its time.
+    let isSigned = false;
+    t.mock.method(globalThis, "fetch", async (url, options) => {
+      isSigned ||= options?.method === "POST";
+      if (url === `${nodes[0]}/v1/network`) return new Response(oldTip);
+      if (!isSigned && url.startsWith(`${nodes[1]}/`) && !url.endsWith("/v1/network")) throw new Error("no reply");
+      return fetch(url, options);
+    });
     shiftClock(t, -DAY_S);
     await wallet.connect(nodes);
     assert.equal(await wallet.pay("rent"), "confirmed");
@@ -107,4 +117,19 @@ test("a restart that the nodes have forgotten stops no newer wallet (bug 1622)",
       assert.equal(await wallet.pay("next"), "confirmed");
     });
   }
+
+  await t.test("nor if the nearest node shows no restart, as one that it left out (bug 1721)", async () => {
+    const wallet = await makeCommandLineWallet(t, it, names);
+    let hides = false;
+    const hideOnce = (path, reply) => {
+      if (hides && path === "/v1/trust/changes") [hides, reply.changes] = [false, []];
+    };
+    const front = (name, lie, options) => lyingNode(it, { api: it.url(name) }, lie, options);
+    await wallet.connect([await front("a-1", hideOnce), await front("b-1", () => {}, { delayMs: 100 })]);
+    hides = true;
+    assert.equal(await wallet.pay("first"), "confirmed");
+    await it.ok(`wallet --home ${wallet.home} pay ann ${shop} 9 USD --timeout 180`);
+    await issue(it, wallet.address, names);
+    assert.equal(await wallet.pay("next"), "confirmed");
+  });
 });

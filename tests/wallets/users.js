@@ -18,9 +18,11 @@ import { eventually } from "../gateway/processes.js";
  * A node as its operator could run it. `lie` gets the path and the JSON of each reply to a GET, and may change the JSON.
  * The `trellis` program speaks HTTP/2 to it, and the SDK HTTP/1.1. Given a `refusal`, it answers each POST with that.
  * It does not know the route that it `lacks`. Given an `answer`, or a function for one, it says that of each payment, and passes none on.
+ * It starts on each request after `delayMs`.
  */
-export async function lyingNode(site, node, lie, { forSdk = false, refusal, lacks, answer } = {}) {
+export async function lyingNode(site, node, lie, { forSdk = false, refusal, lacks, answer, delayMs } = {}) {
   const relay = async (request, reply) => {
+    if (delayMs) await sleep(delayMs);
     const body = request.method === "POST" ? await buffer(request) : undefined;
     if (body && refusal) return reply.writeHead(400, { "content-type": "application/json" }).end(JSON.stringify(refusal));
     const said = body && answer && { id: "00".repeat(32), as_of: 1, ...(typeof answer === "function" ? answer() : answer) };

@@ -84,6 +84,15 @@ fn lacking<'a>(all: impl IntoIterator<Item = &'a Findings>, enough: usize) -> us
     enough.saturating_sub(all.into_iter().map(weight).sum())
 }
 
+fn put_best_first(all: &mut Vec<Findings>, enough: usize) {
+    // A stalled node has not seen the latest ledgers, so its clean history must not outweigh what enough others show.
+    if all.iter().filter(|it| !it.is_stalled).count() >= enough {
+        all.retain(|it| !(it.is_stalled && it.is_clean()));
+    }
+    // A node that lags may list none of the key's money.
+    all.sort_by_key(|it| Reverse((it.rank(), !it.is_stalled, !it.oldest.is_empty(), it.as_of)));
+}
+
 /// The outer error is the node's, and the inner one the journal's.
 type Reading = Result<Result<Findings, WalletError>, ClientError>;
 
@@ -127,13 +136,13 @@ impl History<'_> {
             if !also.is_thorough && one.proved_in.is_none() && !one.unrecorded.is_empty() {
                 all = self.witnesses(since, also).await?;
             }
+            let is_stalled = all.iter().any(|it| it.url == one.url && it.is_stalled);
             all.retain(|it| it.url != one.url);
-            all.insert(0, one);
+            all.insert(0, Findings { is_stalled, ..one });
         }
         let is_unanimous =
             all.len() == self.nodes.count().max(2) && all.iter().all(Findings::is_clean);
-        // A node that lags may list none of the key's money.
-        all.sort_by_key(|it| Reverse((it.rank(), !it.is_stalled, !it.oldest.is_empty(), it.as_of)));
+        put_best_first(&mut all, enough);
         let best = all.remove(0);
         // A ledger that one node makes up must not hide the history up to there.
         let borne_out = all
@@ -180,11 +189,8 @@ impl History<'_> {
 
     async fn examine_at(&self, node: &Client, since: u64, also: Also) -> Reading {
         self.notary.admit_quickly(node).await?;
-        if also.is_thorough && (since > 0 || also.checks_batons) {
+        if also.is_thorough {
             self.notary.note_restarts_at(node).await?;
-        } else if also.is_thorough {
-            // A new journal reads all the history anyway. It only must not take an old restart for a new one later.
-            self.notary.note_restarts_once(node).await?;
         }
         if let Some(ms) = also.closed_after_ms
             && node.network().await?.close_time_ms <= ms
@@ -373,4 +379,34 @@ async fn gone_batons(
 
 fn is_forgotten(error: &ClientError) -> bool {
     error.code() == Some(ErrorCode::NoIndex)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of a stalled node with a clean history, and `running` others that have forgotten theirs.
+    fn best_beside(running: usize) -> Findings {
+        let mut all = vec![Findings {
+            is_stalled: true,
+            ..Findings::default()
+        }];
+        all.extend((0..running).map(|_| Findings {
+            is_partial: true,
+            ..Findings::default()
+        }));
+        put_best_first(&mut all, 2);
+        all.remove(0)
+    }
+
+    #[test]
+    fn a_stalled_node_does_not_outweigh_enough_running_ones() {
+        assert!(best_beside(2).is_partial);
+    }
+
+    /// If this machine's clock is fast, only a liar seems to run.
+    #[test]
+    fn one_running_node_does_not_outweigh_a_clean_history() {
+        assert!(best_beside(1).is_clean());
+    }
 }

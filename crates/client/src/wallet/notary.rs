@@ -43,9 +43,8 @@ struct Known {
     restarts_passed: BTreeMap<String, usize>,
     /// The restarts that nodes have shown with their survivors' seals. They only make the wallet read more history.
     shown: BTreeSet<Crossing>,
-    has_read_restarts: bool,
-    /// By URL, the map that each node had in force when it was last asked for them.
-    shown_up_to: BTreeMap<String, Hash>,
+    /// By URL, the map that each node had in force when it was last asked for them. The first time, it is not asked for that.
+    shown_up_to: BTreeMap<String, Option<Hash>>,
 }
 
 /// When a payment was signed, compared with the restarts that the wallet has been given.
@@ -80,7 +79,6 @@ impl Notary {
                 sealed: None,
                 restarts_passed: BTreeMap::new(),
                 shown: BTreeSet::new(),
-                has_read_restarts: false,
                 shown_up_to: BTreeMap::new(),
             }),
             sought: Default::default(),
@@ -132,24 +130,14 @@ impl Notary {
 
     /// Learns of the restarts on the node's chain, even of those that it was not given.
     pub(super) async fn note_restarts_at(&self, node: &Client) -> Result<(), ClientError> {
-        let map = node.trust_map().await?.hash;
-        if self.known.lock().shown_up_to.get(node.url()) == Some(&map) {
+        let asked_at = self.known.lock().shown_up_to.get(node.url()).copied();
+        let map = match asked_at {
+            Some(_) => Some(node.trust_map().await?.hash),
+            None => None,
+        };
+        if asked_at == Some(map) {
             return Ok(());
         }
-        self.read_restarts_at(node).await?;
-        (self.known.lock().shown_up_to).insert(node.url().into(), map);
-        Ok(())
-    }
-
-    /// The same, unless any node has been asked.
-    pub(super) async fn note_restarts_once(&self, node: &Client) -> Result<(), ClientError> {
-        if self.known.lock().has_read_restarts {
-            return Ok(());
-        }
-        self.read_restarts_at(node).await
-    }
-
-    async fn read_restarts_at(&self, node: &Client) -> Result<(), ClientError> {
         let reader = self.known.lock().verifier.anew();
         let survivors = Survivors {
             at_least: self.enough_firms,
@@ -158,7 +146,7 @@ impl Notary {
         let shown = restarts_at(node, reader, survivors).await?;
         let mut known = self.known.lock();
         known.shown.extend(shown);
-        known.has_read_restarts = true;
+        known.shown_up_to.insert(node.url().into(), map);
         Ok(())
     }
 
