@@ -138,6 +138,13 @@ describe("a wallet", { concurrency: 4, timeout: 300_000 }, () => {
     assert.equal(await holdings(network, owner), "9.00 USD");
   });
 
+  test("`trellis devnet` starts while TRELLIS_NODE names another network (bug 1722)", async (t) => {
+    const own = await Site.open();
+    t.after(() => own.close());
+    Object.defineProperty(own, "environment", { value: { ...own.environment, TRELLIS_NODE: node.api } });
+    await startNetwork(own);
+  });
+
   test("`trellis wallet connect` refuses a firm that the network lacks, and keeps its settings", async () => {
     const wallet = await commandLineWallet(site, network, [node.api]);
     const { code, all } = await wallet("connect", node.api, "--network", network.hash, "--firm", "West");

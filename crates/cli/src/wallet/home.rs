@@ -48,6 +48,8 @@ pub struct Settings {
 pub struct Home {
     path: PathBuf,
     access: Access,
+    /// The node that the user's other commands would ask.
+    named_node: Option<String>,
 }
 
 /// The network as this wallet knows it. Making one sends nothing.
@@ -110,7 +112,18 @@ impl Drop for LastLedgers {
 
 impl Home {
     pub fn new(path: PathBuf, access: Access) -> Home {
-        Home { path, access }
+        Home {
+            path,
+            access,
+            named_node: None,
+        }
+    }
+
+    /// Other commands find their node by this variable. Whoever sets it to try something on another network must not pay here.
+    pub fn heeding_trellis_node(self) -> Home {
+        let url = std::env::var("TRELLIS_NODE").ok();
+        let named_node = url.filter(|it| !it.is_empty());
+        Home { named_node, ..self }
     }
 
     pub fn keyring(&self) -> Keyring {
@@ -242,16 +255,12 @@ impl Home {
         ))
     }
 
-    /// Other commands find their node by this variable. Whoever sets it to try something on another network must not pay here.
     async fn check_named_node(&self, connection: &Connection) -> Result<()> {
         const ADVICE: &str = "a wallet pays only at the nodes that `trellis wallet connect` has saved; unset TRELLIS_NODE, or use another --home";
-        let Some(url) = std::env::var("TRELLIS_NODE")
-            .ok()
-            .filter(|it| !it.is_empty())
-        else {
+        let Some(url) = &self.named_node else {
             return Ok(());
         };
-        let node = self.access.client(&url).context(ADVICE)?;
+        let node = self.access.client(url).context(ADVICE)?;
         if !connection.nodes.last_ledgers().contains_key(node.url())
             && let Ok(Ok(named)) = tokio::time::timeout(NAMED_NODE_TIME, node.genesis()).await
         {

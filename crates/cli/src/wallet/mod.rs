@@ -107,7 +107,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             .or_else(default)
             .context("you have no home folder; pass --home")?,
         args.access,
-    );
+    )
+    .heeding_trellis_node();
     let reply = block_on(answer(&home, args.command))?;
     if args.json {
         println!("{:#}", reply.json)
