@@ -8,6 +8,7 @@ import type { Journal, PaymentRecord } from "./journal.js";
 import type { Network } from "./network.js";
 import { type Node, Refusal } from "./nodes.js";
 import { decodePayment, paymentId } from "./payment.js";
+import { seemsStalled } from "./staleness.js";
 import type { Baton, Standing } from "./standing.js";
 
 /** Most checks find a payment or two since the last. */
@@ -43,6 +44,8 @@ export interface Findings {
 
 /** `provedIn` is the ledger of the first of `unrecorded`, if a receipt proves it. */
 type Reading = Pick<Findings, "asOf" | "unrecorded" | "isPartial"> & { provedIn?: number | undefined };
+
+type Listing = Reading & { oldest: OutputInfo[]; url: string };
 
 const isClean = ({ isPartial, unrecorded }: Reading) => !isPartial && unrecorded.length === 0;
 
@@ -116,10 +119,21 @@ export class History {
     const borneOut = [...others.map(({ asOf }) => Math.max(since, asOf)), ...(best.provedIn ? [best.provedIn] : [])];
     return {
       ...best,
+      oldest: await this.#oldestOf(best, others),
       asOf: borneOut.length > 0 ? Math.min(best.asOf, Math.max(...borneOut)) : best.asOf,
       isBorneOut: borneOut.length > 0 || nodes.round().length === 1,
       isUnanimous: clean > 1 && clean === nodes.round().length,
     };
+  }
+
+  /** A node that is stalled lists none of the key's newer money, and what it does list may be spent. */
+  async #oldestOf(best: Listing, others: Listing[]): Promise<OutputInfo[]> {
+    const differs = ({ oldest: [first] }: Listing) => first && first.number !== best.oldest[0]?.number;
+    const newer = others.find((it) => isClean(it) && it.asOf > best.asOf && differs(it));
+    if (!newer || best.oldest.length === 0) return (newer ?? best).oldest;
+    const node = this.network.nodes.round().find(({ url }) => url === best.url)!;
+    const isStalled = await node.get<Tip>("/v1/network").then(seemsStalled, () => false);
+    return (isStalled ? newer : best).oldest;
   }
 
   /** Takes the history up to those findings for known. */
