@@ -28,7 +28,8 @@ pub struct Ordering {
     pub grounds: Grounds,
     /// Until when its reply waits for a payment that is pending.
     pub deadline: Instant,
-    came: Instant,
+    /// From before the `grounds` were made.
+    pub came: Instant,
     pub(super) asked: HeldRequest,
     /// Once it is known.
     attempt: Option<Attempt>,
@@ -101,9 +102,9 @@ impl Orders {
                 request: keys.tag("request", request.to_string().as_bytes()),
                 token: token.name.clone(),
             },
+            came: Instant::now(),
             grounds: grounds(token),
             deadline: Instant::now() + wait,
-            came: Instant::now(),
             asked: HeldRequest { kind, request },
             attempt: None,
         })

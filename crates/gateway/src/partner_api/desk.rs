@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde_json::json;
 use tokio::time::Instant;
 use trellis_books::records::Trade;
@@ -29,6 +30,8 @@ pub struct Desk {
     books: Arc<Books>,
     orders: Arc<Orders>,
     board: PriceBoard,
+    /// The books have been shown to have every ledger that had closed by then.
+    whole_until: Mutex<Option<Instant>>,
 }
 
 /// What a trade with no quote goes by.
@@ -53,6 +56,7 @@ impl Desk {
             books,
             orders,
             board: PriceBoard::default(),
+            whole_until: Mutex::default(),
         })
     }
 
@@ -97,10 +101,11 @@ impl Desk {
         present: &Present<'_>,
     ) -> Reply<DeskQuote> {
         self.customer()?;
-        let is_fresh = is_within_grace(self.books.working.head().close_time_ms, now_ms());
+        let is_fresh = self.is_fresh();
         let mut priced = self.price(wanted).await;
         if !is_fresh || priced.is_err() {
             present.reach().await?;
+            self.note_whole_until(present.came);
             priced = self.price(wanted).await;
         }
         let (tariff, price, received) = priced?;
@@ -116,6 +121,18 @@ impl Desk {
         };
         quote.tag = tag(&self.seeds().1[0], &quote);
         Ok(quote)
+    }
+
+    /// Whether any change of price that the books lack is too new to have been answered. A slow clock makes an old ledger seem
+    /// new, so the steady clock must agree. That one alone would miss the time for which the machine was suspended.
+    fn is_fresh(&self) -> bool {
+        is_within_grace(self.books.working.head().close_time_ms, now_ms())
+            && (self.whole_until.lock()).is_some_and(|it| it.elapsed() < PRICE_GRACE)
+    }
+
+    fn note_whole_until(&self, moment: Instant) {
+        let mut latest = self.whole_until.lock();
+        *latest = latest.max(Some(moment));
     }
 
     /// `None` unless the amounts are those of the present price, or of one that has only just been replaced.

@@ -24,7 +24,7 @@ use axum::routing::post;
 use axum::{Extension, Json, Router};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use trellis_books::{Authority, Id};
 use trellis_net::Connection;
 
@@ -182,8 +182,13 @@ impl PartnerServer {
             intake,
             ..
         } = &self.authorizer;
+        let came = Instant::now();
         let grounds = &grounds(Authority::Partner(to_text("a firm", firm)?));
-        let present = &Present { intake, grounds };
+        let present = &Present {
+            intake,
+            grounds,
+            came,
+        };
         Ok(match question {
             Question::LookUp { payee, sender } => {
                 json!(payees.look_up(firm, &payee, sender).await?)

@@ -15,6 +15,8 @@ const PATIENCE: Duration = Duration::from_secs(6);
 pub struct Present<'a> {
     pub intake: &'a Intake,
     pub grounds: &'a Grounds,
+    /// From before the `grounds` were made.
+    pub came: Instant,
 }
 
 impl Present<'_> {

@@ -76,6 +76,7 @@ impl Remittances {
         let present = Present {
             intake: &self.intake,
             grounds: &it.grounds,
+            came: it.came,
         };
         let planned = self.plan(
             remittance,
