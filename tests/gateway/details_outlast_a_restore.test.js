@@ -107,6 +107,35 @@ describe("with a spare copy", { concurrency: 3 }, () => {
     assert.equal((await receiver.expect("payment.confirmed", (it) => it.id === id)).to, PHONE);
   });
 
+  test("a number that a late twin gives a second owner pays nobody until the firm takes it from one (bug 1701)", { timeout: 600_000 }, async (t) => {
+    const { north, east, get } = await open(t, startPostgres, 2);
+    const [restore, [first, late]] = [await north.database.dump(), north.gateways];
+    const put = (id, details, gateway = 0) => eventually(`${id} is put`, () => north.call("PUT", `/v1/customers/${id}`, details, { gateway }));
+    await put("ann", { name: "Ann", phone: PHONE }, 1);
+    await Promise.all([first.kill(), late.kill()]);
+    await restore();
+    first.start();
+    await put("bob", { name: "Bob", phone: PHONE });
+    await eventually("the number is Bob's", async () => (await get(`/v1/customers/${PHONE}`)).id === "bob");
+    late.start();
+    await eventually("Ann's details are back", async () => (await get("/v1/customers/ann")).phone === PHONE);
+    await put("bob", { name: "Bob Brown" });
+
+    const orders = [[north, "/v1/payments", usd("shop", PHONE, "1")], [east, "/v1/remittances", usd("eve", PHONE, "2", { firm: "north" })]];
+    for (const [firm, ...order] of orders) {
+      for (const gateway of firm.gateways.keys()) {
+        const { body } = await eventually("it answers", () => firm.send("POST", ...order, { key: "contested", gateway }));
+        assert.equal(body.retry, true, JSON.stringify(body));
+      }
+    }
+    const third = await eventually("a third is answered", () => north.send("PUT", "/v1/customers/cy", { phone: PHONE }).then(({ body }) => !body.retry && body));
+    assert.equal(third.code, "phone_taken");
+
+    await put("ann", { phone: null });
+    for (const [firm, ...order] of orders) assert.equal((await firm.settle(...order, { key: "contested" })).status, "confirmed");
+    await eventually("Bob has both", async () => (await north.balances("bob")).USD === "3.00");
+  });
+
   knownBug(1067, test)("a name that only a paused twin has is not called lost", async (t) => {
     const { north, get } = await open(t, startPair, 2);
     const failOver = await SETBACKS["a standby that lags"](north);

@@ -158,20 +158,29 @@ impl Tables {
         whole.unwrap_or(0).saturating_sub(used)
     }
 
-    /// Whether the number may be a customer's, though the details at hand give it to nobody.
-    pub fn may_have_lost(&mut self, phone: &Text) -> bool {
-        self.holder_of(phone).is_none() && self.phones.get(phone).is_some_and(|it| it.some_are_lost)
+    /// Whether the number may be a customer's, though the details at hand give it to nobody, or to several.
+    pub fn is_in_doubt(&mut self, phone: &Text) -> bool {
+        match self.claimants_of(phone).len() {
+            0 => self.phones.get(phone).is_some_and(|it| it.some_are_lost),
+            count => count > 1,
+        }
     }
 
-    /// The customer who has that phone number, as far as the details at hand show.
+    /// The one customer who has that phone number, as far as the details at hand show.
     pub fn holder_of(&mut self, phone: &Text) -> Option<Text> {
-        let mut claims = self.phones.get(phone)?.claims.iter();
-        let found = claims.find(|(id, hash)| {
+        let mut claimants = self.claimants_of(phone);
+        claimants.pop().filter(|_| claimants.is_empty())
+    }
+
+    /// All whose details have that number. Lost details can come back after their number has been given to another customer.
+    pub fn claimants_of(&mut self, phone: &Text) -> Vec<Text> {
+        let claims = self.phones.get(phone).into_iter().flat_map(|it| &it.claims);
+        let valid = claims.filter(|(id, hash)| {
             self.customers
                 .get(id)
                 .is_some_and(|it| it.profile.details == Some(*hash))
         });
-        found.map(|(id, _)| id.clone())
+        valid.map(|(id, _)| id.clone()).collect()
     }
 
     /// `None` unless the payout has a row with that number.

@@ -191,7 +191,8 @@ impl ApiError {
     pub(crate) fn phone_in_doubt() -> ApiError {
         ErrorCode::TryLater.because(
             "that phone number may be among the customers' details that a restore has lost; name the customer by id, or wait \
-             until the firm has put each customer in the table lost_details again, with null for what is lost for good",
+             until the firm has put each customer in the table lost_details again, with null for what is lost for good. \
+             Or two customers have it since a restore, and the firm must take it from one",
         )
     }
 

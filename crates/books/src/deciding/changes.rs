@@ -135,12 +135,12 @@ pub fn change(draft: &mut Draft, change: &Change, since: u64) -> Decided {
                 may_take_phone,
             },
         ) => {
-            let holder = draft.books.tables.holder_of(phone);
-            if let Some(other) = holder.filter(|it| *it != profile.id) {
+            let claimants = draft.books.tables.claimants_of(phone);
+            if let Some(other) = claimants.into_iter().find(|it| *it != profile.id) {
                 draft.await_changes(&Subject::Customer(other))?;
                 return Err(Decision::PhoneTaken);
             }
-            let is_in_doubt = draft.books.tables.may_have_lost(phone);
+            let is_in_doubt = draft.books.tables.is_in_doubt(phone);
             stop_if(is_in_doubt && !may_take_phone, Decision::PhoneInDoubt)?;
             item.subjects.push(Subject::Phone(phone.clone()));
         }

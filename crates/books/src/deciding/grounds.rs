@@ -207,7 +207,7 @@ impl Premise {
 pub fn check_phone(draft: &mut Draft, phone: &Text, taken_for: Option<&Text>) -> Decided {
     draft.await_changes(&Subject::Phone(phone.clone()))?;
     let tables = &mut draft.books.tables;
-    stop_if(tables.may_have_lost(phone), Decision::PhoneInDoubt)?;
+    stop_if(tables.is_in_doubt(phone), Decision::PhoneInDoubt)?;
     stop_if(
         tables.holder_of(phone).as_ref() != taken_for,
         Decision::Overtaken,

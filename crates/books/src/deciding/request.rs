@@ -155,7 +155,7 @@ pub enum Decision {
     /// It would be refused or held, and the budget for recording that is used up.
     TooManyRefusals,
     PhoneTaken,
-    /// It names a phone number that may be among details which were lost.
+    /// It names a phone number that may be among details which were lost, or that several customers have.
     PhoneInDoubt,
     /// What it goes by has changed since it came, so it might undo a change that was answered.
     Overtaken,

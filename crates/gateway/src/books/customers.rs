@@ -153,7 +153,7 @@ impl Books {
         let found = self.look(move |rows| {
             let tables = &mut rows.tables;
             let id = match is_phone(name.as_str()) {
-                true if tables.may_have_lost(&name) => return Err(ApiError::phone_in_doubt()),
+                true if tables.is_in_doubt(&name) => return Err(ApiError::phone_in_doubt()),
                 true => tables.holder_of(&name),
                 false => Some(name.clone()),
             };
@@ -194,8 +194,12 @@ impl Books {
     pub async fn phone_owners(&self, phones: Vec<&String>) -> Reply<HashMap<String, String>> {
         let phones = Vec::from_iter(phones.iter().filter_map(|it| Text::new(it.as_str()).ok()));
         let owners = self.look(move |rows| {
-            let owner =
-                |phone: &Text| Some((phone.to_string(), rows.tables.holder_of(phone)?.to_string()));
+            let owner = |phone: &Text| {
+                Some((
+                    phone.to_string(),
+                    rows.tables.claimants_of(phone).pop()?.to_string(),
+                ))
+            };
             phones.iter().filter_map(owner).collect()
         });
         owners.await

@@ -539,7 +539,7 @@ async fn a_reader_of_phone_numbers_learns_of_unsaved_customers_and_of_lost_detai
             let tables = &mut rows.tables;
             Ok((
                 tables.holder_of(&text("+15550100")),
-                tables.may_have_lost(&text("+15550101")),
+                tables.is_in_doubt(&text("+15550101")),
             ))
         };
         books.working.read(0, &mut phones, find).await.unwrap()

@@ -111,12 +111,14 @@ impl Orders {
         let Some(phone) = phone else { return Ok(()) };
         let found = (self.books).look(move |rows| {
             (
-                rows.tables.holder_of(&phone),
-                rows.tables.may_have_lost(&phone),
+                rows.tables.claimants_of(&phone),
+                rows.tables.is_in_doubt(&phone),
             )
         });
         match found.await? {
-            (Some(holder), _) if holder != *id => Err(unrecorded(Decision::PhoneTaken)),
+            (claimants, _) if claimants.iter().any(|it| it != id) => {
+                Err(unrecorded(Decision::PhoneTaken))
+            }
             (_, true) if !may_take => Err(unrecorded(Decision::PhoneInDoubt)),
             _ => Ok(()),
         }

@@ -65,7 +65,7 @@ impl Payouts {
             let tables = &mut rows.tables;
             let find = |payee: &Text| {
                 let id = match is_phone(payee.as_str()) {
-                    true if tables.may_have_lost(payee) => return Err(ApiError::phone_in_doubt()),
+                    true if tables.is_in_doubt(payee) => return Err(ApiError::phone_in_doubt()),
                     true => tables.holder_of(payee),
                     false => Some(payee.clone()),
                 };

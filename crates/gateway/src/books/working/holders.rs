@@ -38,12 +38,12 @@ impl Holders {
                 .found
                 .get(number)
                 .filter(|it| it.0.elapsed() <= LIFETIME)?;
-            let claim = claims.iter().find(|(id, hash)| {
+            let is_held = claims.iter().any(|(id, hash)| {
                 (customers.get(id)).is_some_and(|it| it.profile.details == Some(*hash))
-            })?;
-            Some(Phone {
+            });
+            is_held.then(|| Phone {
                 number: number.clone(),
-                claims: vec![claim.clone()],
+                claims: claims.clone(),
                 // Should the holder give it up during this read, nothing is known of who else has it.
                 some_are_lost: true,
             })
