@@ -1,0 +1,64 @@
+// A gateway whose clock is a little wrong gives the same final answers as any other.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import { knownBug } from "../known_bugs.js";
+import { slowClock } from "../slow_clock.js";
+import { Firm } from "./firms.js";
+import { outcome, relayTo } from "./partner_firms.js";
+import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
+import { cloneOf } from "./setbacks.js";
+
+/** These bugs show only if two steps fit into the clock's error. One round that shows them ends the test. */
+const ROUNDS = 20;
+
+let site, network, north;
+before(async () => {
+  site = await Site.open();
+  network = await startNetwork(site);
+  north = new Firm(site, network, "north", sqliteFile(site, "north"));
+  await north.setUp([]);
+  await Promise.all([north.addCustomer("ann", {}, { USD: "1000" }), north.addCustomer("shop")]);
+});
+after(() => site?.close());
+
+/** For a firm whose gateway is yet to start. */
+async function setClockBack(t, { gateways: [gateway] }, seconds) {
+  const annex = await Site.open();
+  t.after(() => gateway.kill().then(() => annex.close()));
+  gateway.options.env = { ...process.env, ...(await slowClock(annex, seconds)) };
+}
+
+knownBug(1703, test)("a copy that lags and has a slow clock denies no hold that has been answered", { timeout: 600_000 }, async (t) => {
+  const link = await relayTo(site, network.nodes[0].api);
+  const copy = await cloneOf(north, "copy", [link.url]);
+  await setClockBack(t, copy, 4);
+  copy.gateways[0].start();
+  const hold = () => north.settle("/v1/holds", { from: "ann", to: "shop", amount: "1", asset: "USD" });
+  for (let round = 0; round < ROUNDS; round++) {
+    const { id: earlier } = await hold();
+    await eventually("the copy has a new ledger", () => copy.call("GET", `/v1/holds/${earlier}`));
+    const release = link.hold();
+    const { id } = await hold();
+    const { body } = await copy.send("POST", `/v1/holds/${id}/capture`, {}, { key: id }).finally(release);
+    assert.notEqual(body.code, "not_found");
+  }
+});
+
+knownBug(1704, test)("a fast clock at the payee's firm declines no held remittance to a payee who has not changed", { timeout: 600_000 }, async (t) => {
+  const east = new Firm(site, network, "east", sqliteFile(site, "east"), { compliance: 'approval_above = { USD = "1" }' });
+  const south = new Firm(site, network, "south", sqliteFile(site, "south"));
+  await setClockBack(t, south, -3);
+  await Promise.all([east.setUp([south]), south.setUp([east])]);
+  await east.addCustomer("eve", {}, { USD: "1000" });
+  for (let round = 0; round < ROUNDS; round++) {
+    const [key, phone] = [`pat-${round}`, `+${254_700_000_001 + round}`];
+    const order = ["/v1/remittances", { from: "eve", firm: "south", to: phone, amount: "2", asset: "USD" }, { key }];
+    await eventually("the payee has its number", () => south.addCustomer(key, { phone }));
+    await eventually("it is held", async () => (await east.send("POST", ...order)).body.code === "held");
+    const { id } = await east.receiver.expect("review.held", (it) => it.idempotency_key === key);
+    await eventually("it is allowed", () => east.call("PUT", `/v1/reviews/${id}/decision`, { allow: true }, { token: east.tokensWithout.pay }));
+    assert.notEqual(outcome(await east.settle(...order)), "declined");
+  }
+});
