@@ -1,4 +1,4 @@
-// Ways of setting PostgreSQL up that release 0.2.0 took (bugs 1741 to 1743, 1745 and 1746).
+// Ways of setting PostgreSQL up that release 0.2.0 took (bugs 1741 to 1743, 1745, 1746, and 1761 to 1763).
 
 import assert from "node:assert/strict";
 import { chown, mkdtemp, rm, writeFile } from "node:fs/promises";
@@ -56,7 +56,7 @@ async function connect(folder, url, env = {}) {
 }
 const REACHED = /"absent" does not exist/;
 
-test("sslrootcert is passed over where there is no TLS by nature or by choice, and nowhere else (bug 1742)", LIMIT, async (t) => {
+test("sslrootcert is passed over where there is no TLS by nature or by choice, and nowhere else (bugs 1742 and 1762)", LIMIT, async (t) => {
   // A socket's path must be short.
   const [sockets, user] = [await mkdtemp("/tmp/trellis-socket-"), asPostgres(site)];
   t.after(() => rm(sockets, { recursive: true }));
@@ -66,10 +66,14 @@ test("sslrootcert is passed over where there is no TLS by nature or by choice, a
   for (const root of ["sslrootcert=ca.pem", "sslrootcert=system"]) {
     for (const url of [socket, `${tcp}sslmode=disable&`, `${tcp}sslmode=allow&`]) assert.match(await connect("plain-gateway", url + root), REACHED, url + root);
     for (const url of [`${socket}sslmode=require&`, tcp]) assert.match(await connect("plain-gateway", url + root), /does not support TLS/, url + root);
+    for (const PGSSLMODE of ["disable", "allow"]) {
+      assert.match(await connect("plain-gateway", tcp + root, { PGSSLMODE }), /does not support TLS/, `${root} with ${PGSSLMODE}`);
+      assert.match(await connect("plain-gateway", socket + root, { PGSSLMODE }), REACHED, `${root} with ${PGSSLMODE}`);
+    }
   }
 });
 
-test("sslrootcert=system means the system's authorities, and the server's name (bug 1742)", LIMIT, async () => {
+test("sslrootcert=system means the system's authorities, and the server's name (bugs 1742 and 1761)", LIMIT, async () => {
   async function certify(name, address) {
     const [key, certificate] = ["key", "crt"].map((ending) => join(site.folder, `${name}.${ending}`));
     const names = ["-subj", `/CN=${name}`, "-addext", `subjectAltName=IP:${address}`, "-addext", "basicConstraints=critical,CA:FALSE"];
@@ -79,7 +83,7 @@ test("sslrootcert=system means the system's authorities, and the server's name (
     return { port, certificate };
   }
   const [named, misnamed] = [await certify("named", "127.0.0.1"), await certify("misnamed", "127.0.0.2")];
-  for (const mode of ["prefer", "require", "verify-full"]) {
+  for (const mode of ["prefer", "require", "verify-ca", "verify-full"]) {
     const ask = (server, trusted) =>
       connect("tls-gateway", `postgres://trellis@127.0.0.1:${server.port}/absent?sslmode=${mode}&sslrootcert=system`, { SSL_CERT_FILE: trusted.certificate });
     assert.match(await ask(named, named), REACHED, mode);
@@ -88,10 +92,10 @@ test("sslrootcert=system means the system's authorities, and the server's name (
   }
 });
 
-test("books need only three of PostgreSQL's catalogs, and the error names those (bug 1741)", LIMIT, async (t) => {
+test("books need only four of PostgreSQL's catalogs, and the error names those (bugs 1741 and 1763)", LIMIT, async (t) => {
   const hide = "CREATE SCHEMA AUTHORIZATION clerk; REVOKE SELECT ON pg_locks, pg_database, pg_class, pg_namespace, pg_attribute FROM PUBLIC";
   const { database, importAs } = await firmOfClerk("hardened", hide);
-  for (const catalog of ["pg_stat_activity", "pg_trigger", "pg_index"]) {
+  for (const catalog of ["pg_stat_activity", "pg_settings", "pg_trigger", "pg_index"]) {
     await database.execute(`SET search_path = clerk; ${UNADMIT}; REVOKE SELECT ON ${catalog} FROM PUBLIC`);
     const said = await importAs("clerk", "bea").catch(({ stderr }) => stderr);
     assert.match(said, new RegExp(`permission denied for \\w+ ${catalog}.*SELECT on .*${catalog}`));

@@ -13,7 +13,7 @@ const TLS_HINT: &str = "; a server on another machine must show a certificate fo
 const SELF_SIGNED_HINT: &str = "; the server shows an authority's certificate as its own. Make it again with \
     `openssl req -x509 -addext basicConstraints=CA:FALSE -addext subjectAltName=DNS:HOST`, and name that in sslrootcert";
 const RIGHTS_HINT: &str = "; the gateway's user must own the books' tables or be a member of the role that does, and needs \
-    CREATE on their schema and SELECT on pg_stat_activity, pg_trigger and pg_index. See \"Rights\" in docs/gateway/running.md";
+    CREATE on their schema and SELECT on pg_stat_activity, pg_settings, pg_trigger and pg_index. See \"Rights\" in docs/gateway/running.md";
 const FILE_HINT: &str = "; stop the gateway, delete the files beside it whose names end in -wal and -shm, and then copy a \
     backup over it. See docs/gateway/restores.md";
 /// What `books_must_be_admitted` raises, a missing table, and a missing function.

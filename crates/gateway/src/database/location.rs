@@ -92,14 +92,17 @@ fn server(location: &str) -> Result<PgConnectOptions> {
     let address = parameter("hostaddr").or(std::env::var("PGHOSTADDR").ok());
     let is_local = server.get_socket().is_some()
         || (is_this_machine(server.get_host()) && address.as_deref().is_none_or(is_this_machine));
-    let mode = match is_local || parameter("sslmode").or(parameter("ssl-mode")).is_some() {
-        true => server.get_ssl_mode(),
-        false => PgSslMode::VerifyFull,
-    };
     let authority = (url.query_pairs())
         .filter(|(name, _)| ["sslrootcert", "ssl-root-cert", "ssl-ca"].contains(&&**name))
         .last()
         .map(|(_, value)| value);
+    let mode = match server.get_ssl_mode() {
+        mode if parameter("sslmode").or(parameter("ssl-mode")).is_some() => mode,
+        _ if !is_local => PgSslMode::VerifyFull,
+        // These come from `PGSSLMODE`, which must not undo what the URL asks for.
+        PgSslMode::Disable | PgSslMode::Allow if authority.is_some() => PgSslMode::Prefer,
+        mode => mode,
+    };
     let server = server.ssl_mode(mode);
     Ok(with_authorities(server, authority.as_deref()))
 }
@@ -112,9 +115,10 @@ fn with_authorities(server: PgConnectOptions, authority: Option<&str>) -> PgConn
         // PostgreSQL offers no TLS there.
         (Prefer, _) if is_socket => server,
         // Those sign for anyone, so only the name proves something.
-        (Prefer | Require, Some(SYSTEM)) => with_system_authorities(server.ssl_mode(VerifyFull)),
+        (Prefer | Require | VerifyCa | VerifyFull, Some(SYSTEM)) => {
+            with_system_authorities(server.ssl_mode(VerifyFull))
+        }
         (Prefer | Require, Some(_)) => server.ssl_mode(VerifyCa),
-        (VerifyCa | VerifyFull, Some(SYSTEM)) => with_system_authorities(server),
         (VerifyCa | VerifyFull, None) if std::env::var_os("PGSSLROOTCERT").is_none() => {
             with_system_authorities(server)
         }
