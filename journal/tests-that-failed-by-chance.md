@@ -176,13 +176,18 @@ So we ran the fault tests in a loop, beside a probe that timed a sync ten times 
 | Networks at once | Processors in use | A validator's mean sync | The median payment, before any fault | Runs of all 18 tests |
 | --- | --- | --- | --- | --- |
 | 18 | 85 to 95% | 12 to 65 ms | 2.7 to 15 s | 2 of 8 failed, one test and six. In the worse one, the probe's sync took up to 2.8 s |
-| 4 | Up to about 50% | 0.7 to 1.0 ms, but in the test of slow disks | 0.58 to 0.63 s | 1 of 1 passed |
+| 4 | Up to about 50% | 0.7 to 1.0 ms, but in the test of slow disks | 0.58 to 0.63 s | 3 of 3 passed |
 
 The times are from one run of each. The tests starved each other, and most allow only 4 to 6 s between two faults. The checker found no violation in any run.
 The step now runs one test for each eight cores, which adds about four minutes. No test's limits, timing, workload or seed changed.
 
 ## Too few remittances among restores
 
-With six lanes open and other work beside them, the processors were 80 to 93% busy for seven minutes. The campaign with restores then confirmed 958 of 1,066 remittances, where it needs 960. They last 10 s there, and 183 orders had expired.
+With six lanes open and other work beside them, the processors were 80 to 93% busy for seven minutes. The campaign with restores then confirmed 958 of 1,066 remittances, where it needs 960. They last 10 s there, and 183 orders had expired. Nothing else was wrong.
 On a machine that was about half busy, it confirmed 1,045 and 1,062. It now runs in the step `timed`, which takes one file at a time. The other steps share four lanes in place of six, and the gateway's lane runs four files at once in place of five.
 No assertion changed.
+
+The test of a wallet under a million outputs moved there too. It allows 29 requests and takes 28, and the wallet sends its payment to another node after 1 s and after 2 s. So one slow ledger could fail it.
+
+An independent reader confirmed that the moves of the lab and the campaign drop no test and change no limit. The verdict is model-labelled. What is lost is chance load: those failures are avoided and not mended, and
+races that need a starved machine are less likely to show. Waits on a full machine remain [bug 1230](bug-1230-full-machines-had-no-slack.md).

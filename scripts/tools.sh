@@ -112,6 +112,8 @@ integration_tests() {
 
 # The line that puts a file of tests/gateway into the step `timed`.
 export NEEDS_A_CALM_DISK='^// Needs a calm disk: '
+# The test of the step `cli` that runs in `timed`. It counts a wallet's requests, and each second without a ledger adds one.
+export COUNTS_REQUESTS=a_wallet_under_a_million_outputs_pays_in_a_few_requests_and_knows_its_balance
 
 # node_test ARGUMENTS...: Node's test runner. It also notes what each failing test said, for scripts/test to repeat at its end.
 # A file that has not ended after 20 minutes fails.

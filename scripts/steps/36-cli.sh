@@ -3,4 +3,4 @@ need jq jq
 lane cli
 build
 tests=$(integration_tests '. == "trellis-cli"')
-cargo_test $tests
+cargo_test $tests -- --skip "$COUNTS_REQUESTS"
