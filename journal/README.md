@@ -193,7 +193,8 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [promises-at-c4a70cc3](promises-at-c4a70cc3.md) | An independent verdict on each of the 217 promises |
 | [promises-at-b1076c98](promises-at-b1076c98.md) | The same for a later build, on an overloaded machine |
 | [promises-at-303143b2](promises-at-303143b2.md) | The same again, after more mends |
-| [promises-at-bac38c5d](promises-at-bac38c5d.md) | The recorded runs alone, after all mends but that of bug 1680 |
+| [promises-at-bac38c5d](promises-at-bac38c5d.md) | The recorded runs alone, before the mend of bug 1680 |
+| [promises-at-68c05681](promises-at-68c05681.md) | A verdict on each promise again, which found bugs 1701 to 1704 |
 | [seeds-at-303143b2](seeds-at-303143b2.md) | No decision: more fresh seeds, and the one that failed |
 | [seeds-and-the-lab-at-b1076c98](seeds-and-the-lab-at-b1076c98.md) | No decision: fresh seeds of the simulator, and why the lab's tests fail on an overloaded machine |
 | [what-the-mends-cost](what-the-mends-cost.md) | Keep the checks on a payment's path, which take the p99 within a firm from 1.1 to 2.1 s |
@@ -785,6 +786,25 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1660](bug-1660-a-remittances-waits-add-up.md) | A remittance's waits add up |
 | [1680](bug-1680-new-books-needed-the-catalog.md) | New books needed the right to read PostgreSQL's catalog |
 | [1681](bug-1681-a-slow-clock-hides-a-stall.md) | A slow clock hides that a wallet's first node is stalled |
+| [1701](bug-1701-a-late-twin-gave-a-number-two-owners.md) | A late twin gave a phone number two owners |
+| [1702](bug-1702-a-slow-copy-quoted-a-withdrawn-price.md) | A copy with a slow clock quoted a withdrawn price |
+| [1703](bug-1703-a-slow-copy-says-not-found.md) | A copy with a slow clock says `not_found` for a new hold (open) |
+| [1704](bug-1704-a-fast-clock-declines-a-held-remittance.md) | A fast clock at the payee's firm declines a held remittance (open) |
+| [1721](bug-1721-a-left-out-node-hid-an-old-restart.md) | A left-out node hid an old restart |
+| [1722](bug-1722-a-devnet-died-beside-another-network.md) | A devnet died beside another network |
+| [1723](bug-1723-an-upgrade-step-left-out-payout-files.md) | An upgrade step left out payout files that are now refused |
+| [1724](bug-1724-the-sdk-took-a-stalled-nodes-outputs.md) | The SDK took a stalled node's outputs |
+| [1741](bug-1741-the-books-need-the-catalog.md) | The books need to read PostgreSQL's catalogs |
+| [1742](bug-1742-sslrootcert-stopped-sockets-and-system.md) | `sslrootcert` stopped Unix sockets, and `system` was taken for a file |
+| [1743](bug-1743-the-upgrade-needs-the-tables-owner.md) | The upgrade needs the tables' owner |
+| [1744](bug-1744-an-uncertified-folder-names-no-command.md) | An uncertified folder of 0.2.0 does not print its `certify` command |
+| [1745](bug-1745-a-dump-of-tables-lacks-the-functions.md) | A dump of the tables alone lacks the books' functions |
+| [1746](bug-1746-a-statement-timeout-stopped-the-first-start.md) | A role's `statement_timeout` stopped the first start |
+| [1747](bug-1747-one-start-leaves-the-api-closed.md) | One start leaves a node's API closed |
+| [1761](bug-1761-system-authorities-signed-for-any-name.md) | With `verify-ca`, the system's authorities could sign for any name |
+| [1762](bug-1762-a-variable-undid-sslrootcert.md) | `PGSSLMODE` undid `sslrootcert` on loopback |
+| [1763](bug-1763-the-upgrade-step-named-too-few-catalogs.md) | The upgrade step named too few catalogs |
+| [1764](bug-1764-a-passing-membership-lost-the-new-tables.md) | A user who joined the owning role only to upgrade lost the new tables |
 
 ## Superseded
 

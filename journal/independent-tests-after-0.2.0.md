@@ -28,8 +28,12 @@ Each test was made by someone who had not written the code, on the real programs
 | `1ad16495` | The mends to the gateway, and their changed tests | 1640 to 1644. Three came from a mend |
 | `bac38c5d` | [Clients' requests against the promises](promises-at-bac38c5d.md), in five campaigns | 1660 |
 | `bac38c5d` | The mends of 1502, 1620 to 1622 and 1640, and changed tests | 1680, which came from a mend, and 1681 |
+| `68c05681` | [Clients' requests against every promise](promises-at-68c05681.md), in nine campaigns | 1701 to 1704 |
+| `68c05681` | Wallets, the gateway's API and its files, beside release 0.2.0 | 1721 to 1724. The first came from a mend |
+| `68c05681` | Upgrades, backups and ways of setting PostgreSQL up, beside release 0.2.0 | 1741 to 1747. All had worked in 0.2.0 |
+| `fd53680f` | The mends of 1741 to 1746, and changed tests | 1761 to 1764. All came from a mend |
 
-Nobody independent has tried the mends of 1590 and 1680.
+Nobody independent has tried the mend of 1590.
 
 For many mends, the independent test only ran the first case again: 310 to 312, 315, 321 to 323, 326 to 330, 332 to 334, 401 to 403, 405 and 408 to 410. Nobody independent has tried
 the mends of 1060 to 1094, the veto of a recovery (1100), or many of the 600s and 700s. The mends of 1003, 1042 to 1051 and 1125, and those to the treasury's old data, were only read.
@@ -54,3 +58,7 @@ At `303143b2`, [those figures were 91, 62, 3 and 61](promises-at-303143b2.md).
 - A `--clean` dump of 0.2.0 in a named schema gave errors at `DROP SCHEMA`.
 - A `--sweep` of 20,000 customers can pass a node token's rate and fail, as it does in 0.2.0.
 - A desk's penalty is saved before the reply, so a hung database could lengthen a `try_later`.
+- A `psql -1` restore under loaded gateways deadlocked about 95 times in a row.
+- `Freshness::needed` compares the gateway's clock with close times, as bugs 1702 to 1704 did.
+- With only one sound node beside a stalled one, the case of bug 1724 never finished. That was before its mend.
+- `PGSSLROOTCERT=system` is read as a file's name. A PostgreSQL type called `admission`, or an SQLite table called `spares`, stops the upgrade.
