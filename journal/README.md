@@ -805,6 +805,8 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1762](bug-1762-a-variable-undid-sslrootcert.md) | `PGSSLMODE` undid `sslrootcert` on loopback |
 | [1763](bug-1763-the-upgrade-step-named-too-few-catalogs.md) | The upgrade step named too few catalogs |
 | [1764](bug-1764-a-passing-membership-lost-the-new-tables.md) | A user who joined the owning role only to upgrade lost the new tables |
+| [1781](bug-1781-a-new-name-settled-a-contested-number.md) | A new name settled a contested number |
+| [1782](bug-1782-a-starved-copy-cannot-quote.md) | A desk's copy beside a busy gateway cannot quote (open) |
 
 ## Superseded
 

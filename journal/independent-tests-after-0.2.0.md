@@ -32,8 +32,9 @@ Each test was made by someone who had not written the code, on the real programs
 | `68c05681` | Wallets, the gateway's API and its files, beside release 0.2.0 | 1721 to 1724. The first came from a mend |
 | `68c05681` | Upgrades, backups and ways of setting PostgreSQL up, beside release 0.2.0 | 1741 to 1747. All had worked in 0.2.0 |
 | `fd53680f` | The mends of 1741 to 1746, and changed tests | 1761 to 1764. All came from a mend |
+| `21f52418` | The mends of 1701, 1702 and the wallets | 1781 and 1782. Both came from a mend |
 
-Nobody independent has tried the mend of 1590.
+Nobody independent has tried the mends of 1590 and 1781.
 
 For many mends, the independent test only ran the first case again: 310 to 312, 315, 321 to 323, 326 to 330, 332 to 334, 401 to 403, 405 and 408 to 410. Nobody independent has tried
 the mends of 1060 to 1094, the veto of a recovery (1100), or many of the 600s and 700s. The mends of 1003, 1042 to 1051 and 1125, and those to the treasury's old data, were only read.

@@ -107,7 +107,7 @@ describe("with a spare copy", { concurrency: 3 }, () => {
     assert.equal((await receiver.expect("payment.confirmed", (it) => it.id === id)).to, PHONE);
   });
 
-  test("a number that a late twin gives a second owner pays nobody until the firm takes it from one (bug 1701)", { timeout: 600_000 }, async (t) => {
+  test("a number that a late twin gives a second owner pays nobody until the firm takes it from one (bugs 1701 and 1781)", { timeout: 600_000 }, async (t) => {
     const { north, east, get } = await open(t, startPostgres, 2);
     const [restore, [first, late]] = [await north.database.dump(), north.gateways];
     const put = (id, details, gateway = 0) => eventually(`${id} is put`, () => north.call("PUT", `/v1/customers/${id}`, details, { gateway }));
@@ -127,6 +127,13 @@ describe("with a spare copy", { concurrency: 3 }, () => {
         const { body } = await eventually("it answers", () => firm.send("POST", ...order, { key: "contested", gateway }));
         assert.equal(body.retry, true, JSON.stringify(body));
       }
+    }
+    // The gateway remembers for 2 s who claims a number, so each new name comes between two tries.
+    for (const id of ["ann", "bob"]) {
+      const retry = () => eventually("it answers", () => north.send("POST", "/v1/payments", usd("shop", PHONE, "1"), { key: "contested", gateway: 0 }));
+      assert.equal((await retry()).body.retry, true);
+      await put(id, { name: `${id} renamed` });
+      assert.equal((await retry()).body.retry, true, `after ${id}'s new name`);
     }
     const third = await eventually("a third is answered", () => north.send("PUT", "/v1/customers/cy", { phone: PHONE }).then(({ body }) => !body.retry && body));
     assert.equal(third.code, "phone_taken");

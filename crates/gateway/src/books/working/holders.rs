@@ -30,7 +30,7 @@ impl Holders {
         (self.found).extend(claimed.map(|it| (it.number.clone(), (now, it.claims.clone()))));
     }
 
-    /// Gives `tables` those of their wanted numbers whose holders still have them. Returns whether there were any.
+    /// Gives `tables` those of their wanted numbers that only one customer claimed, who still has them. Returns whether there were any.
     pub fn recall(&self, tables: &mut Tables) -> bool {
         let customers = &mut tables.customers;
         tables.phones.load_some(|number| {
@@ -38,6 +38,10 @@ impl Holders {
                 .found
                 .get(number)
                 .filter(|it| it.0.elapsed() <= LIFETIME)?;
+            // If one of two claimants has new details since, the other would seem to be the only one.
+            if claims.windows(2).any(|pair| pair[0].0 != pair[1].0) {
+                return None;
+            }
             let is_held = claims.iter().any(|(id, hash)| {
                 (customers.get(id)).is_some_and(|it| it.profile.details == Some(*hash))
             });
