@@ -8,6 +8,6 @@
 
 **The fix.** That memory is used only if one customer has all the claims. Any other number is read from the database each time, which costs up to a read for each step of an order.
 
-**Not staged.** A name that changes in the moment between that read and its use.
+**The same tester tried the fix.** The first case paid nobody in 4 runs, and neither did 243 new names that raced with repeated orders at both twins. Payouts, imports and erasures with such a number were not tried.
 
 **The test** is that of bug 1701, in `tests/gateway/details_outlast_a_restore.test.js`. Its new part failed before the fix.

@@ -34,7 +34,7 @@ Each test was made by someone who had not written the code, on the real programs
 | `fd53680f` | The mends of 1741 to 1746, and changed tests | 1761 to 1764. All came from a mend |
 | `21f52418` | The mends of 1701, 1702 and the wallets | 1781 and 1782. Both came from a mend |
 
-Nobody independent has tried the mends of 1590 and 1781.
+Nobody independent has tried the mend of 1590.
 
 For many mends, the independent test only ran the first case again: 310 to 312, 315, 321 to 323, 326 to 330, 332 to 334, 401 to 403, 405 and 408 to 410. Nobody independent has tried
 the mends of 1060 to 1094, the veto of a recovery (1100), or many of the 600s and 700s. The mends of 1003, 1042 to 1051 and 1125, and those to the treasury's old data, were only read.
@@ -63,3 +63,4 @@ At `303143b2`, [those figures were 91, 62, 3 and 61](promises-at-303143b2.md).
 - `Freshness::needed` compares the gateway's clock with close times, as bugs 1702 to 1704 did.
 - With only one sound node beside a stalled one, the case of bug 1724 never finished. That was before its mend.
 - `PGSSLROOTCERT=system` is read as a file's name. A PostgreSQL type called `admission`, or an SQLite table called `spares`, stops the upgrade.
+- By reading, a search by a phone number that two customers have finds only one of them.
