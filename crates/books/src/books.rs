@@ -2,6 +2,7 @@
 
 use trellis_ledger::AssetId;
 
+use crate::encoded::EncodedTable;
 use crate::records::{
     Answer, Claim, Grant, Key, Order, Policy, Received, Review, Rules, Setting, SettingName,
     Status, TreasuryOrder,
@@ -74,6 +75,16 @@ macro_rules! tables {
 
             pub fn changed_rows(&self) -> usize {
                 0 $(+ self.$name.changed_rows())+
+            }
+
+            /// Every table, with the name of its field. Stores keep rows under that name, so it must never change.
+            pub fn named(&self) -> impl Iterator<Item = (&'static str, &dyn EncodedTable)> {
+                [$((stringify!($name), &self.$name as &dyn EncodedTable),)+].into_iter()
+            }
+
+            /// See [`Tables::named`].
+            pub fn named_mut(&mut self) -> impl Iterator<Item = (&'static str, &mut dyn EncodedTable)> {
+                [$((stringify!($name), &mut self.$name as &mut dyn EncodedTable),)+].into_iter()
             }
 
             pub(crate) fn each(&mut self) -> impl Iterator<Item = &mut dyn AnyTable> {

@@ -15,7 +15,7 @@
 //! | [`records`] | What a firm decides. Their bytes are on the ledger for good |
 //! | [`rows`] | What the books hold |
 //! | `keys`, `envelope`, `receipt` | The keys from a seed, the encryption of an append's records, and the proof of one record |
-//! | `books`, `table` | The books in memory: all of them, or the rows that a database has given so far |
+//! | `books`, `table`, `encoded` | The books in memory: all of them, or the rows that a database has given so far, and the same as bytes |
 //! | `reader`, `dump` | The part of a ledger that concerns one firm, and the same for checkers |
 //! | `posting` | What each record and each effect of a ledger does to the books |
 //! | `deciding` | What a request may become, beside the appends that are in flight |
@@ -23,6 +23,7 @@
 mod books;
 mod deciding;
 mod dump;
+mod encoded;
 mod envelope;
 mod keys;
 mod posting;
@@ -41,6 +42,7 @@ pub use deciding::{
     REFUSALS_PER_FIRM, REFUSALS_PER_PAYER, Request, Stamp, Uncredited, Writer, Written,
 };
 pub use dump::{Line, Logged};
+pub use encoded::{EncodedChange, EncodedTable};
 pub use envelope::{Unreadable, sign_append};
 pub use keys::{AccountKeys, ViewKey};
 pub use posting::{Posted, Stop, post, reference_within_firm};

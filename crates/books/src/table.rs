@@ -10,7 +10,7 @@ use hashbrown::hash_map::EntryRef;
 use hashbrown::{HashMap, HashSet};
 
 pub trait Row: Clone + BorshSerialize + BorshDeserialize {
-    type Key: Clone + Ord + Hash;
+    type Key: Clone + Ord + Hash + BorshSerialize;
     fn key(&self) -> Self::Key;
 }
 
@@ -134,6 +134,13 @@ impl<R: Row> Table<R> {
             }
         });
         self.wanted.len() < before
+    }
+
+    /// Adds a change that no posting here has made, as when books are copied from one store to another. Without a row `before`,
+    /// the key is new.
+    pub fn note_change(&mut self, before: Option<R>, row: R) {
+        self.loaded.entry(row.key()).or_insert(before);
+        self.put(row);
     }
 
     /// What the last posting wrote or deleted, by rising keys.

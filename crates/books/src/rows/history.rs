@@ -13,7 +13,7 @@ use crate::values::{Id, Text};
 const EVENT: Domain = Domain::new("trellis/books-event");
 
 /// One change of one customer's balance.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Entry {
     pub customer: Text,
     pub ledger: u64,
@@ -34,13 +34,13 @@ pub struct Entry {
 }
 
 /// What the account and the unswept deposits held of one asset, before the first of some ledgers and after the last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Holdings {
     pub opening: i128,
     pub closing: i128,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Counterparty {
     Customer(Text),
     Address(PublicKey),
