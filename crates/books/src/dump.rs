@@ -4,6 +4,7 @@ use serde::Serialize;
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::Outcome;
 
+use crate::envelope::Contents;
 use crate::reader::{Appended, Extract, Fact};
 use crate::records::Record;
 
@@ -67,8 +68,8 @@ fn records_of<'a>(appended: &'a Appended, close_time_ms: u64) -> Vec<Logged<'a>>
             lapsed: transfer.is_none() && deadline_ms.is_some_and(|it| it < close_time_ms),
         }
     };
-    match &appended.records {
-        Some((_, records)) => {
+    match &appended.contents {
+        Some((_, Contents { records, .. })) => {
             Vec::from_iter((0..).zip(records).map(|(at, it)| logged(at, Some(it))))
         }
         None => vec![logged(0, None)],

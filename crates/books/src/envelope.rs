@@ -9,7 +9,8 @@ use borsh::BorshDeserialize;
 use trellis_ledger::accounts::{Act, Action, Append};
 use trellis_ledger::{Domain, Hash, Malformed, Payment, PaymentBuilder, PublicKey, encode, merkle};
 
-use crate::keys::{AccountKeys, ViewKey};
+use crate::anchor::Anchor;
+use crate::keys::{AccountKeys, RecordsVersion, ViewKey};
 use crate::records::{Record, Route};
 
 const BINDING: Domain = Domain::new("trellis/records-binding");
@@ -34,6 +35,14 @@ pub enum Unreadable {
 pub(crate) struct Envelope {
     cipher: Aes256GcmSiv,
     salt_key: Hash,
+    version: RecordsVersion,
+}
+
+/// What an append hides.
+pub(crate) struct Contents {
+    /// `None` in version 1.
+    pub anchor: Option<Anchor>,
+    pub records: Vec<Record>,
 }
 
 impl Envelope {
@@ -43,20 +52,24 @@ impl Envelope {
         Envelope {
             cipher: Aes256GcmSiv::new(&key.derive("cipher", &binding).0.into()),
             salt_key: key.derive("salt", &binding),
+            version: key.version(),
         }
     }
 
-    fn fill(&self, append: &mut Append, records: &[Record]) {
+    fn fill(&self, append: &mut Append, anchor: Anchor, records: &[Record]) {
         append.records_root = merkle::root(self.leaves(records));
         let plain = Payload {
-            msg: &padded(records),
+            msg: &match self.version {
+                RecordsVersion::One => padded(records),
+                RecordsVersion::Two => [encode(&anchor), padded(records)].concat(),
+            },
             aad: &append.records_root.0,
         };
         let encrypted = self.cipher.encrypt(&Nonce::default(), plain);
         append.records = encrypted.expect("an append is far below the cipher's limit");
     }
 
-    pub fn open(&self, append: &Append) -> Result<Vec<Record>, Unreadable> {
+    pub fn open(&self, append: &Append) -> Result<Contents, Unreadable> {
         let encrypted = Payload {
             msg: &append.records,
             aad: &append.records_root.0,
@@ -64,11 +77,16 @@ impl Envelope {
         let plain = self.cipher.decrypt(&Nonce::default(), encrypted);
         let plain = plain.map_err(|_| Unreadable::Ciphertext)?;
         let mut rest = &plain[..];
+        let anchor = (self.version == RecordsVersion::Two).then(|| Anchor::deserialize(&mut rest));
+        let anchor = anchor.transpose().map_err(|_| Unreadable::Encoding)?;
         let records = Vec::<Record>::deserialize(&mut rest).ok();
         let records = records.filter(|_| rest.iter().all(|byte| *byte == 0));
+        let records = records.filter(|all| all.iter().all(|it| it.since() <= self.version));
         let records = records.ok_or(Unreadable::Encoding)?;
         let is_true = merkle::root(self.leaves(&records)) == append.records_root;
-        is_true.then_some(records).ok_or(Unreadable::Root)
+        is_true
+            .then_some(Contents { anchor, records })
+            .ok_or(Unreadable::Root)
     }
 
     /// Without it, whoever holds one record's receipt could test guesses at the records beside it.
@@ -118,15 +136,16 @@ pub(crate) fn draft_append(
     key: &ViewKey,
     account: PublicKey,
     mut append: Append,
+    anchor: Anchor,
     records: &[Record],
     expiry_ms: u64,
 ) -> PaymentBuilder {
-    Envelope::of(key, &account, &append, expiry_ms).fill(&mut append, records);
+    Envelope::of(key, &account, &append, expiry_ms).fill(&mut append, anchor, records);
     let act = Act::Append(append);
     Action { account, act }.draft(expiry_ms)
 }
 
-/// The same, signed by the account alone. It passes by every rule of a [`Writer`](crate::Writer).
+/// The same, signed by the account alone, and anchored to no page. It passes by every rule of a [`Writer`](crate::Writer).
 pub fn sign_append(
     keys: &AccountKeys,
     network: &Hash,
@@ -135,7 +154,15 @@ pub fn sign_append(
     records: &[Record],
     expiry_ms: u64,
 ) -> Result<Payment, Malformed> {
-    draft_append(&keys.view, account, append, records, expiry_ms).sign(network, &[&keys.signing])
+    draft_append(
+        &keys.view,
+        account,
+        append,
+        Anchor::default(),
+        records,
+        expiry_ms,
+    )
+    .sign(network, &[&keys.signing])
 }
 
 pub(crate) fn leaf(salt: &Hash, record: &[u8]) -> Hash {
@@ -154,6 +181,7 @@ mod tests {
         let envelope = Envelope::of(&keys.view, &keys.view.signer, &append, 0);
         envelope.fill(
             &mut append,
+            Anchor::default(),
             &[Record::Erasure {
                 customer: Text::suspense(),
             }],
@@ -163,6 +191,6 @@ mod tests {
             aad: &append.records_root.0,
         };
         append.records = envelope.cipher.encrypt(&Nonce::default(), others).unwrap();
-        assert_eq!(envelope.open(&append), Err(Unreadable::Root));
+        assert_eq!(envelope.open(&append).err(), Some(Unreadable::Root));
     }
 }

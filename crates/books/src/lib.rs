@@ -20,6 +20,7 @@
 //! | `posting` | What each record and each effect of a ledger does to the books |
 //! | `deciding` | What a request may become, beside the appends that are in flight |
 
+mod anchor;
 mod books;
 mod deciding;
 mod dump;
@@ -35,6 +36,7 @@ mod table;
 mod values;
 mod view;
 
+pub use anchor::Anchor;
 pub use books::{Books, RowsNeeded, Tables};
 pub use deciding::{
     AUTHORIZATION_MS, Asked, Authority, Block, Change, Credential, Decision, Flight, Freezing,
@@ -44,7 +46,7 @@ pub use deciding::{
 pub use dump::{Line, Logged};
 pub use encoded::{EncodedChange, EncodedTable};
 pub use envelope::{Unreadable, sign_append};
-pub use keys::{AccountKeys, ViewKey};
+pub use keys::{AccountKeys, RecordsVersion, ViewKey};
 pub use posting::{Posted, Stop, post, reference_within_firm};
 pub use reader::{Extract, Reader};
 pub use receipt::{BookReceipt, BookReceiptError, RecordProof};

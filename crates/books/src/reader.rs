@@ -7,7 +7,7 @@ use fastbloom::BloomFilter;
 use trellis_ledger::accounts::{Act, Append, Effect, Outcome, Terms};
 use trellis_ledger::{Hash, Header, Ledger, PaymentView, PublicKey};
 
-use crate::envelope::Envelope;
+use crate::envelope::{Contents, Envelope};
 use crate::keys::ViewKey;
 use crate::records::{Carried, Record, Route};
 use crate::rows::{Address, Head};
@@ -65,7 +65,7 @@ pub(crate) struct Appended {
     /// The id of the transfer that each step initiates.
     pub initiated: Vec<Option<Hash>>,
     /// With the signing key whose seed opened them.
-    pub records: Option<(PublicKey, Vec<Record>)>,
+    pub contents: Option<(PublicKey, Contents)>,
 }
 
 impl Reader {
@@ -199,11 +199,11 @@ impl Reader {
             .keys
             .iter()
             .filter(|key| payment.lists_signer(&key.signer));
-        let records = signers.find_map(|key| {
-            let records = Envelope::of(key, &self.account, &append, expiry_ms).open(&append);
-            Some((key.signer, records.ok()?))
+        let contents = signers.find_map(|key| {
+            let contents = Envelope::of(key, &self.account, &append, expiry_ms).open(&append);
+            Some((key.signer, contents.ok()?))
         });
-        for record in records.iter().flat_map(|(_, records)| records) {
+        for record in contents.iter().flat_map(|(_, it)| &it.records) {
             self.watch_new_addresses(record);
         }
         let mut initiated = vec![None; append.steps.len()];
@@ -215,7 +215,7 @@ impl Reader {
             expiry_ms,
             append,
             initiated,
-            records,
+            contents,
         }
     }
 

@@ -8,9 +8,10 @@ use super::gate::{self, Clearance, Passed};
 use super::grounds::check_phone;
 use super::request::{Decision, Placement};
 use super::reserved::Subject;
+use crate::keys::RecordsVersion;
 use crate::records::{
-    Cancellation, Claim, Credit, Deal, Destination, Key, Order, Reason, Record, Refusal, Review,
-    ReviewState, Route, SettingName, Trade, net_of_moves,
+    Cancellation, Claim, Credit, Deal, Destination, Key, Order, Purpose, Reason, Record, Refusal,
+    Review, ReviewState, Route, SettingName, Trade, net_of_moves,
 };
 use crate::rows::Intended;
 use crate::values::{Id, Text};
@@ -36,7 +37,25 @@ pub fn refuse_if_declined(draft: &mut Draft, order: &Order, decided: Decided) ->
     if stops_all_rows(draft, order, reason) {
         return decided;
     }
-    refuse(draft, &Refusal::of(order, reason), &order.payer)
+    let refusal = Refusal::of(order, reason);
+    let record = match reason {
+        _ if !may_skip_the_witness(draft, order) => return refuse(draft, &refusal, &order.payer),
+        Reason::InsufficientFunds => Record::Shortfall(refusal),
+        // Only an append lifts a block, so the ledger's conflict check covers this one.
+        Reason::Blocked => Record::Refusal(refusal),
+        _ => return refuse(draft, &refusal, &order.payer),
+    };
+    undecided(draft, &order.key)?;
+    draft.push_unpaid(record, order.key.id, &order.payer)
+}
+
+/// Whether the order's refusal can be written by books that may be behind. A capture and a refund may spend money that is set
+/// aside for them, which a [`Record::Shortfall`] knows nothing of.
+fn may_skip_the_witness(draft: &mut Draft, order: &Order) -> bool {
+    draft.version >= RecordsVersion::Two
+        && matches!(order.purpose, None | Some(Purpose::Request(_)))
+        && !matches!(order.to, Destination::Refund { .. })
+        && draft.books.tables.customers.get(&order.payer).is_some()
 }
 
 /// Whether the order is a row, and every other row would be refused for the same `reason`. Its key then stays undecided.

@@ -13,9 +13,10 @@ use super::refusals::Refusals;
 use super::request::Decision;
 use super::reserved::{Ahead, Budget, Reserved, Subject};
 use super::uncredited::Uncredited;
+use crate::anchor::Anchor;
 use crate::books::{Books, RowsNeeded};
 use crate::envelope::{draft_append, padded_length};
-use crate::keys::AccountKeys;
+use crate::keys::{AccountKeys, RecordsVersion};
 use crate::records::{Reason, Record, Refusal, Route};
 use crate::rows::Stage;
 use crate::values::{DAY_MS, Id, Text};
@@ -29,6 +30,8 @@ pub type Decided = Result<(), Decision>;
 pub struct Draft<'a> {
     pub books: &'a mut Books,
     pub network: Hash,
+    /// That of the keys in force.
+    pub version: RecordsVersion,
     pub expiry_ms: u64,
     pub clock_ms: u64,
     pub least_amounts: &'a [u64],
@@ -83,6 +86,7 @@ impl<'a> Draft<'a> {
         Draft {
             books,
             network,
+            version: RecordsVersion::One,
             expiry_ms,
             clock_ms: 0,
             least_amounts,
@@ -240,6 +244,7 @@ impl<'a> Draft<'a> {
         mut self,
         keys: &AccountKeys,
         names: BTreeSet<ShortId>,
+        anchor: Anchor,
     ) -> Result<Option<Flight>, RowsNeeded> {
         self.books.check_loaded()?;
         let (head, mut append) = (&self.books.head, self.append);
@@ -252,6 +257,7 @@ impl<'a> Draft<'a> {
             &keys.view,
             head.address,
             append.clone(),
+            anchor,
             &self.records,
             self.last_ms,
         );

@@ -29,7 +29,7 @@ impl Flight {
         let payment = self.payment.view();
         let (account, append) = payment.account().zip(payment.append())?;
         let envelope = Envelope::of(key, &account, &append, payment.expiry_ms());
-        envelope.open(&append).ok()
+        Some(envelope.open(&append).ok()?.records)
     }
 
     /// Those that it initiates or authorizes.

@@ -199,7 +199,7 @@ fn check_funds(
         !balance.frozen.is_empty() || account.is_some_and(|it| it.frozen.contains(&asset));
     decline_if(is_frozen, Reason::Frozen)?;
     let own = balance.own() + i128::from(unlocked);
-    if own + balance.screening < amount.into() {
+    if balance.lacks(i128::from(amount) - i128::from(unlocked)) {
         wait_unless(!draft.uncredited.may_add(draft.books, customer, asset))?;
         return Err(Decision::Declined(Reason::InsufficientFunds));
     }

@@ -47,6 +47,7 @@ pub use self::request::{Change, Decision, Freezing, PayoutPlacement, Placement, 
 use self::reserved::Ahead;
 pub use self::shares::OPEN_PER_PARTNER;
 pub use self::uncredited::Uncredited;
+use crate::anchor::Anchor;
 use crate::books::{Books, RowsNeeded};
 use crate::keys::AccountKeys;
 use crate::records::Record;
@@ -58,7 +59,7 @@ const MAX_FLIGHTS: usize = MAX_NAMES;
 #[derive(Clone)]
 pub struct Writer {
     pub network: Hash,
-    /// Of all seeds at hand.
+    /// Of all seeds and versions at hand. It writes with those that the account has, and in their version.
     pub keys: Vec<AccountKeys>,
     /// How long after the last posted ledger an append or a transfer may take effect. At most the charter's `max_lifetime_ms`.
     pub lifetime_ms: u64,
@@ -71,6 +72,7 @@ pub struct Writer {
     /// The machine's time, which only says how long the network has rested since the last posted ledger.
     pub clock_ms: u64,
     pub uncredited: Arc<Uncredited>,
+    anchor: Anchor,
     flights: Vec<Flight>,
     /// The last that were released, of which some may yet be accepted.
     released: VecDeque<ShortId>,
@@ -82,7 +84,7 @@ pub struct Writer {
 }
 
 pub struct Written {
-    /// One for each request.
+    /// One for each request. An accepted append is no answer to those that it has [recorded](Decision::Recorded).
     pub decisions: Vec<Decision>,
     /// How many came before the first that found the append full. Those of the rest that wait can be asked again at once.
     pub fitted: usize,
@@ -105,10 +107,16 @@ impl Writer {
             blocks: OwedBlocks::default(),
             clock_ms: 0,
             uncredited: Arc::default(),
+            anchor: Anchor::default(),
             flights: Vec::new(),
             released: VecDeque::new(),
             ahead: Ahead::default(),
         }
+    }
+
+    /// Sets what its later appends carry. Those of version 1 have no place for it.
+    pub fn anchor(&mut self, anchor: Anchor) {
+        self.anchor = anchor;
     }
 
     /// Decides `requests` from one read of the books. That read is the append's basis, and it names just the appends
@@ -138,6 +146,7 @@ impl Writer {
             &self.uncredited,
         );
         (draft.clock_ms, draft.freezable) = (self.clock_ms, &self.freezable);
+        draft.version = keys.view.version();
         draft.open_orders = self.open_orders.clone();
         let (decisions, fitted) =
             decide_all(&mut draft, requests, &self.blocks, self.presence.proven());
@@ -146,7 +155,7 @@ impl Writer {
         names.extend(unwitnessed.map(|came| presence::nonce(&self.entropy, came)));
         self.open_orders = draft.open_orders.clone();
         let blocked = draft.blocked();
-        let flight = draft.sign(keys, names)?;
+        let flight = draft.sign(keys, names, self.anchor)?;
         if let Some(flight) = &flight {
             self.adopt(flight.clone());
             self.blocks.note_carrier(flight.id, &blocked);

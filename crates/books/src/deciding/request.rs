@@ -121,6 +121,11 @@ pub enum Change {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decision {
     /// It is in this append. Ask again once that is posted or given up.
+    ///
+    /// That the ledger has accepted the append does not mean that its key has an answer. From version 2 on, a refusal for lack of
+    /// money is a [`Shortfall`](crate::records::Record::Shortfall), which does nothing if the money has come by the end of its
+    /// ledger. So after that posting, look for [the key](Request::payment) in the books' `answers`. If it is not there, ask
+    /// again with the same grounds. Asking again is always right: it gives `Done` if there is an answer.
     Recorded,
     /// Ask again after the next posting.
     Wait,

@@ -7,7 +7,7 @@ use trellis_ledger::accounts::{Append, ShortId};
 use super::Writer;
 use super::flight::Flight;
 use super::reserved::Reserved;
-use crate::envelope::sign_append;
+use crate::envelope::draft_append;
 use crate::rows::Head;
 
 /// A flight is given up once ledgers have gone on for this long without it, as they do if no node will take it.
@@ -39,8 +39,15 @@ impl Writer {
             ..Append::default()
         };
         let expiry_ms = head.close_time_ms + self.lifetime_ms;
-        let payment =
-            sign_append(keys, &self.network, head.address, append, &[], expiry_ms).ok()?;
+        let unsigned = draft_append(
+            &keys.view,
+            head.address,
+            append,
+            self.anchor,
+            &[],
+            expiry_ms,
+        );
+        let payment = unsigned.sign(&self.network, &[&keys.signing]).ok()?;
         self.adopt(Flight {
             id: payment.view().id(&self.network),
             payment,

@@ -11,8 +11,8 @@ use trellis_ledger::{AssetId, Domain, Hash};
 use super::{Contradiction, Posting, require};
 use crate::reader::Appended;
 use crate::records::{
-    Answer, Cancellation, Credit, Deal, Destination, Order, Progress, Purpose, Received, Refusal,
-    Route, Source, Status, Trade,
+    Answer, Attempt, Cancellation, Credit, Deal, Destination, Order, Progress, Purpose, Reason,
+    Received, Refusal, Route, Source, Status, Trade,
 };
 use crate::rows::{
     Answered, Claimed, Counterparty, Entry, EntryKind, Event, IntentState, OpenDeal, Refused,
@@ -64,6 +64,22 @@ impl Posting<'_> {
         require(self.tables.answers.get(&refusal.key.id).is_none())?;
         self.answer(refusal.key.id, Answer::Refused(refusal.clone()));
         Ok(())
+    }
+
+    /// After a ledger's last effect.
+    pub(super) fn refuse_if_short(&mut self, refusal: &Refusal) -> Result<(), Contradiction> {
+        let Attempt {
+            customer, money, ..
+        } = refusal.attempt.as_ref().ok_or(Contradiction)?;
+        require(refusal.reason == Reason::InsufficientFunds)?;
+        match self
+            .tables
+            .balance(customer, money.asset)
+            .lacks(money.amount.into())
+        {
+            true => self.refuse(refusal),
+            false => Ok(()),
+        }
     }
 
     pub(super) fn answer(&mut self, id: Id, answer: Answer) {

@@ -20,9 +20,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use trellis_ledger::accounts::{Basis, Outcome, Terms};
 use trellis_ledger::{AssetId, Hash, PublicKey};
 
+use crate::anchor::Anchor;
 use crate::books::{Books, RowsNeeded, Tables};
 use crate::reader::{Appended, Extract, Fact};
-use crate::records::{Record, net_of_moves};
+use crate::records::{Record, Refusal, net_of_moves};
 use crate::rows::{Account, Alarm, Entry, Event, Events, Head, Holdings, Link, Stage, Trouble};
 use crate::table::AnyTable;
 use crate::values::Text;
@@ -39,6 +40,9 @@ pub struct Posted {
     pub erased: Vec<(Text, u64)>,
     /// The account's appends that these ledgers accepted.
     pub appends: Vec<Hash>,
+    /// Those of the accepted appends that have one, in the ledgers' order. Appends are accepted in any order, so the last need
+    /// not be the highest.
+    pub anchors: Vec<Anchor>,
 }
 
 impl Posted {
@@ -51,6 +55,7 @@ impl Posted {
             days,
             erased,
             appends,
+            anchors,
         } = later;
         self.entries.extend(entries);
         self.events.extend(events);
@@ -60,6 +65,7 @@ impl Posted {
         }
         self.erased.extend(erased);
         self.appends.extend(appends);
+        self.anchors.extend(anchors);
     }
 }
 
@@ -149,6 +155,8 @@ struct Posting<'a> {
     entries: Vec<Entry>,
     events: Vec<Event>,
     alarms: Vec<Alarm>,
+    /// They wait for the ledger's end, each with its append.
+    shortfalls: Vec<(Hash, Refusal)>,
     posted: &'a mut Posted,
 }
 
@@ -190,6 +198,7 @@ fn post_ledger(
         entries: Vec::new(),
         events: Vec::new(),
         alarms: Vec::new(),
+        shortfalls: Vec::new(),
         posted,
     };
     for fact in facts {
@@ -265,15 +274,14 @@ impl Posting<'_> {
         self.posted.appends.push(appended.id);
         let account = self.account();
         account.accept(&appended.id, &appended.append.names);
-        let records = appended
-            .records
-            .as_ref()
-            .filter(|(key, _)| *key == account.key);
-        match (self.head.stage, records) {
-            (Stage::Seeking | Stage::Loading { .. }, Some((_, records))) => {
+        let contents = appended.contents.as_ref();
+        let contents = contents.and_then(|(key, it)| (*key == account.key).then_some(it));
+        (self.posted.anchors).extend(contents.and_then(|it| it.anchor));
+        match (self.head.stage, contents.map(|it| &it.records)) {
+            (Stage::Seeking | Stage::Loading { .. }, Some(records)) => {
                 return self.look_for_base(records);
             }
-            (Stage::Live, Some((_, records))) => {
+            (Stage::Live, Some(records)) => {
                 for (index, record) in (0..).zip(records) {
                     self.take_record(record, appended, index);
                 }
@@ -297,6 +305,10 @@ impl Posting<'_> {
                 Ok(())
             }
             Record::Refusal(refusal) => self.refuse(refusal),
+            Record::Shortfall(refusal) => {
+                self.shortfalls.push((appended.id, refusal.clone()));
+                Ok(())
+            }
             Record::Ping => Ok(()),
             Record::Payout(order) => self.open_payout(order),
             Record::Steering(steering) => self.steer(steering),
@@ -327,6 +339,12 @@ impl Posting<'_> {
     }
 
     fn close(mut self, ledger: Link) -> Result<(), Stop> {
+        for (append, refusal) in std::mem::take(&mut self.shortfalls) {
+            self.cause = append;
+            if let Err(Contradiction) = self.refuse_if_short(&refusal) {
+                self.raise(Trouble::Contradiction);
+            }
+        }
         if self.head.stage
             == (Stage::Rejoining {
                 ledger: self.ledger,

@@ -30,6 +30,7 @@ pub use self::payouts::{MAX_PAYOUT_ROWS, PauseCause, PayoutAction, PayoutOrder, 
 pub use self::reviews::{Referral, Review, ReviewState, Reviewed, Verdict};
 pub use self::settings::{Cursor, DeliveryMark, Grant, Policy, Rules, Setting, SettingName};
 pub use self::treasury::{Threshold, TreasuryKind, TreasuryOrder, TreasuryState};
+use crate::keys::RecordsVersion;
 use crate::values::Text;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -56,4 +57,18 @@ pub enum Record {
     /// It changes nothing. That the ledger accepts it shows that its author was not behind.
     Ping,
     Treasury(Box<TreasuryOrder>),
+    /// A refusal for lack of money. It counts only if the money is still lacking at the end of its own ledger, and otherwise
+    /// does nothing. So it is true even if its author's books were behind.
+    Shortfall(Refusal),
+}
+
+impl Record {
+    /// The first version that has it, and all that is in it. An append of an earlier one that holds it is unreadable, as it is
+    /// to the programs of that time.
+    pub(crate) fn since(&self) -> RecordsVersion {
+        match self {
+            Record::Shortfall(_) => RecordsVersion::Two,
+            _ => RecordsVersion::One,
+        }
+    }
 }

@@ -162,6 +162,11 @@ impl Balance {
         self.amount - self.under_review - self.on_hold
     }
 
+    /// Whether it could not pay that much, even if all that is being screened were allowed.
+    pub(crate) fn lacks(&self, amount: i128) -> bool {
+        self.own() + self.screening < amount
+    }
+
     pub(crate) fn empty(customer: &Text, asset: AssetId) -> Balance {
         Balance {
             customer: customer.clone(),

@@ -17,7 +17,7 @@ fn outcome_at_a_lagging_copy(mut it: Scene, happens: impl Fn(&mut Scene), amount
     let mut copy = it.at(NORTH).clone();
     happens(&mut it);
     let asked = [just_come(payment("k", "ann", "bob", usd(amount)), 1)];
-    for _ in 0..2 {
+    for _ in 0..2 + u8::from(VERSION >= RecordsVersion::Two) {
         let append = copy.decide_on_grounds(&asked).1;
         it.accept(append.as_slice());
         copy.catch_up(&it.net).unwrap();

@@ -40,7 +40,12 @@ fn its_credits_do_not_count() {
         .at(NORTH)
         .write(&[pay("k", 5), payment("back", "bob", "ann", usd(5))]);
     it.accept(&[append]);
-    assert_eq!(it.is(NORTH, "back"), Is::Refused(Reason::InsufficientFunds));
+    let unpaid = match VERSION {
+        trellis_books::RecordsVersion::One => Is::Refused(Reason::InsufficientFunds),
+        // Bob has the money by the end of that ledger, so his order is decided again.
+        trellis_books::RecordsVersion::Two => Is::Undecided,
+    };
+    assert_eq!(it.is(NORTH, "back"), unpaid);
 }
 
 #[test]

@@ -159,14 +159,19 @@ impl Run {
     fn judge_answers(&mut self) {
         let day = self.net.now_ms() / DAY_MS;
         let spent = self.paid_by_day.entry(day).or_default();
+        let balance_now = self.judge.balance("ann", USD).amount;
         self.unanswered.retain(|key, order| {
             let answer = Is::of(self.judge.answer(&key.to_string()).as_ref());
             if answer == Is::Undecided {
                 return true;
             }
             let meanwhile = &self.truths[order.came..];
+            // A shortfall is judged at the end of the ledger that brings it, which is before its answer too.
+            let is_short_now = VERSION >= RecordsVersion::Two
+                && answer == Is::Refused(Reason::InsufficientFunds)
+                && balance_now < order.amount.into();
             assert!(
-                meanwhile.iter().any(|it| it.backs(order, answer)),
+                is_short_now || meanwhile.iter().any(|it| it.backs(order, answer)),
                 "{answer:?} was never true of {order:?}: {meanwhile:?}"
             );
             *spent += if answer == Is::Confirmed {

@@ -1,4 +1,4 @@
-//! The books, on ledgers that the real rules have closed.
+//! The books, on ledgers that the real rules have closed. Accounts are opened in version 1 of the records.
 
 mod a_base_begins_the_books;
 mod a_block_is_owed_until_it_is_posted;
@@ -11,6 +11,7 @@ mod every_answer_was_true;
 mod merchants;
 mod network;
 mod nothing_gets_around_the_gate;
+mod one_rekey_brings_version_2;
 mod only_a_result_ends_a_transfer;
 mod payouts_pay_each_row_once;
 mod records_are_secret_and_provable;

@@ -15,6 +15,11 @@ use trellis_ledger::accounts::*;
 use trellis_ledger::trust::{self, NamedQuorumSet, Node, Role, TrustMap};
 use trellis_ledger::*;
 
+/// That in which accounts are opened. The test `books_2` is all of `books` again, in version 2.
+pub const VERSION: RecordsVersion = match env!("CARGO_CRATE_NAME").as_bytes() {
+    b"books_2" => RecordsVersion::Two,
+    _ => RecordsVersion::One,
+};
 /// Both can be frozen.
 pub const USD: AssetId = 0;
 pub const KES: AssetId = 1;
@@ -269,6 +274,18 @@ impl Network {
         self.act(firm, Act::Rekey(Rekeying { mandate }), &[seed - 1, seed])
     }
 
+    /// From version 1 of the first seed's keys to version 2.
+    pub fn upgrading(&self, firm: Firm) -> Payment {
+        let [old, new] = [RecordsVersion::One, RecordsVersion::Two].map(|it| firm.keys_in(it, 0));
+        let account = self.address(firm);
+        let mandate = Mandate::sign(&key(MEMBER), &account, firm.0, 1, new.view.signer);
+        let act = Act::Rekey(Rekeying { mandate });
+        let draft = Action { account, act }.draft(self.now_ms() + LIFETIME_MS);
+        draft
+            .sign(&self.hash, &[&old.signing, &new.signing])
+            .unwrap()
+    }
+
     fn mandate(&self, firm: Firm, seed: u32) -> Mandate {
         let signer = firm.keys(seed).view.signer;
         Mandate::sign(&key(MEMBER), &self.address(firm), firm.0, seed, signer)
@@ -411,7 +428,11 @@ impl Firm {
     }
 
     pub fn keys(self, seed: u32) -> AccountKeys {
-        AccountKeys::from_seed(&self.seed(seed))
+        self.keys_in(VERSION, seed)
+    }
+
+    pub fn keys_in(self, version: RecordsVersion, seed: u32) -> AccountKeys {
+        AccountKeys::of_version(&self.seed(seed), version)
     }
 
     fn origin(self) -> AccountOrigin {
@@ -541,9 +562,11 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// With empty books, and that many seeds.
+    /// With empty books, and that many seeds, each in both versions.
     pub fn new(net: &Network, firm: Firm, seeds: u32) -> Gateway {
-        let keys = Vec::from_iter((0..seeds).map(|seed| firm.keys(seed)));
+        let in_both =
+            |seed| [RecordsVersion::One, RecordsVersion::Two].map(|it| firm.keys_in(it, seed));
+        let keys = Vec::from_iter((0..seeds).flat_map(in_both));
         let views = keys.iter().map(|it| it.view.clone()).collect();
         let mut writer = Writer::new(net.hash, keys, LIFETIME_MS);
         writer.freezable = vec![USD, KES];
@@ -593,6 +616,7 @@ impl Gateway {
         self.history.events.extend(posted.events);
         self.history.alarms.extend(posted.alarms);
         self.history.erased.extend(posted.erased);
+        self.history.anchors.extend(posted.anchors);
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 use serde_json::json;
 use trellis_books::records::*;
 use trellis_books::*;
-use trellis_ledger::{Hash, Payment, Receipt, Seal, encode};
+use trellis_ledger::{Hash, Payment, Receipt, Seal};
 
 use crate::merchants::{holding, with_purpose};
 use crate::network::*;
@@ -55,7 +55,7 @@ fn two_clones_that_write_different_records_on_one_basis_share_no_keystream() {
 #[test]
 fn a_view_key_alone_rebuilds_the_books_and_anothers_opens_nothing() {
     let (mut it, append) = three_payments();
-    let view: ViewKey = borsh::from_slice(&encode(&NORTH.keys(0).view)).unwrap();
+    let view: ViewKey = serde_json::from_value(json!(NORTH.keys(0).view)).unwrap();
     let reader = Reader::new(it.net.hash, it.net.address(NORTH), vec![view], 64);
     let mut supervisor = Gateway {
         reader,
@@ -191,7 +191,7 @@ fn the_keys_from_a_seed_and_the_bytes_of_an_append_are_pinned() {
     let append = payment.view().append().unwrap();
     let found = [
         hex::encode(tag.0),
-        hex::encode(encode(&keys.view)),
+        hex::encode(keys.view.signer.0) + json!(keys.view)["secret"].as_str().unwrap(),
         hex::encode(append.records_root.0),
         hex::encode(append.records),
     ];

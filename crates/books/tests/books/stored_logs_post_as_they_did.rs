@@ -54,7 +54,9 @@ impl Log {
                 days,
                 erased,
                 appends,
+                anchors,
             } = post(&mut gateway.books, &run).unwrap().unwrap();
+            assert_eq!(anchors, []);
             gateway.books.commit();
             let history = format!("{entries:?} {days:?}");
             let added = encode(&(history, events, alarms, erased, appends));
@@ -76,7 +78,7 @@ fn the_logs_of_an_earlier_release_give_the_rows_and_events_that_they_gave_then()
 
 #[test]
 fn the_stored_logs_have_every_kind_of_record() {
-    // An older program cannot read an append that has a new kind of record, so a new kind needs a new `RECORDS_VERSION`.
+    // An older program cannot read an append that has a new kind of record, so a new kind needs a new `RecordsVersion`.
     let kind = |record: &Record| match record {
         Record::Base(_) => 0,
         Record::Customer(_) => 1,
@@ -94,6 +96,7 @@ fn the_stored_logs_have_every_kind_of_record() {
         Record::Ending(_) => 13,
         Record::Ping => 14,
         Record::Treasury(_) => 15,
+        Record::Shortfall(_) => 16,
     };
     let mut seen = BTreeSet::new();
     for log in Log::all() {

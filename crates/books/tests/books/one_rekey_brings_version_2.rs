@@ -1,0 +1,73 @@
+//! An account writes the version of its keys.
+
+use serde_json::json;
+use trellis_books::records::{Destination, Reason, Record, Refusal};
+use trellis_books::rows::Trouble;
+use trellis_books::*;
+
+use crate::network::*;
+use crate::scene::*;
+
+fn anchor(height: u8) -> Anchor {
+    Anchor {
+        height: height.into(),
+        page: [height; 16],
+    }
+}
+
+#[test]
+fn each_append_after_it_names_the_newest_page() {
+    let mut it = Scene::new();
+    it.at(NORTH).writer.anchor(anchor(1));
+    it.record(NORTH, payment("before", "ann", "bob", usd(1)));
+    it.accept(&[it.net.upgrading(NORTH)]);
+    it.record(NORTH, payment("after", "ann", "bob", usd(1)));
+    let Gateway { writer, books, .. } = it.at(NORTH);
+    writer.anchor(anchor(2));
+    let empty = writer.wake_network(&books.head).unwrap();
+    it.accept(&[empty.payment]);
+    assert_eq!(it.at(NORTH).history.anchors, [anchor(1), anchor(2)]);
+    assert_eq!(it.amounts(NORTH, USD), [98, 2, 0]);
+}
+
+#[test]
+fn keys_that_were_decided_before_it_keep_their_answers() {
+    let mut it = Scene::new();
+    let orders =
+        [("paid", 1), ("refused", 150)].map(|(key, it)| payment(key, "ann", "bob", usd(it)));
+    let outcomes = orders.clone().map(|order| it.outcome(NORTH, order));
+    it.accept(&[it.net.upgrading(NORTH)]);
+    assert_eq!(
+        orders.map(|order| it.would(NORTH, order)),
+        [Decision::Done; 2]
+    );
+    assert_eq!(["paid", "refused"].map(|key| it.is(NORTH, key)), outcomes);
+}
+
+#[test]
+fn a_program_without_version_2_stops_at_it() {
+    let mut it = Scene::new();
+    it.accept(&[it.net.upgrading(NORTH)]);
+    let mut old = Gateway::new(&it.net, NORTH, 1);
+    let keys = vec![NORTH.keys(0).view];
+    old.reader = Reader::new(it.net.hash, it.net.address(NORTH), keys, 64);
+    assert!(matches!(
+        old.catch_up(&it.net),
+        Err(Stop::MissingSeed { .. })
+    ));
+    let file = json!(NORTH.keys_in(RecordsVersion::Two, 0).view);
+    assert!(
+        file.get("secret").is_none(),
+        "it would misread that view key"
+    );
+}
+
+#[test]
+fn a_shortfall_before_it_is_unreadable_as_it_always_was() {
+    let mut it = Scene::new();
+    let order = order("k", "ann", Destination::Customer(text("bob")), usd(150));
+    let shortfall = Record::Shortfall(Refusal::of(&order, Reason::InsufficientFunds));
+    it.accept(&[it.net.forge(NORTH, Vec::new(), &[shortfall])]);
+    assert_eq!(it.is(NORTH, "k"), Is::Undecided);
+    assert_eq!(it.troubles(NORTH), [Trouble::Unreadable]);
+}
