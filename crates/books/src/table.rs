@@ -10,7 +10,7 @@ use hashbrown::hash_map::EntryRef;
 use hashbrown::{HashMap, HashSet};
 
 pub trait Row: Clone + BorshSerialize + BorshDeserialize {
-    type Key: Clone + Ord + Hash + BorshSerialize;
+    type Key: Clone + Ord + Hash + BorshSerialize + BorshDeserialize;
     fn key(&self) -> Self::Key;
 }
 

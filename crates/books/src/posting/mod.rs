@@ -17,6 +17,7 @@ pub use deals::reference_within_firm;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::accounts::{Basis, Outcome, Terms};
 use trellis_ledger::{AssetId, Hash, PublicKey};
 
@@ -29,7 +30,7 @@ use crate::table::AnyTable;
 use crate::values::Text;
 
 /// What a run adds to the books, beside the changes of their head and their tables.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Posted {
     pub entries: Vec<Entry>,
     pub events: Vec<Events>,
