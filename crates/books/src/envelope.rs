@@ -6,10 +6,11 @@
 use aes_gcm_siv::aead::{Aead, Payload};
 use aes_gcm_siv::{Aes256GcmSiv, KeyInit, Nonce};
 use borsh::BorshDeserialize;
-use trellis_ledger::accounts::{Act, Action, Append};
+use trellis_ledger::accounts::{Act, Action, Append, Step};
 use trellis_ledger::{Domain, Hash, Malformed, Payment, PaymentBuilder, PublicKey, encode, merkle};
 
 use crate::anchor::Anchor;
+use crate::compact;
 use crate::keys::{AccountKeys, RecordsVersion, ViewKey};
 use crate::records::{Record, Route};
 
@@ -61,7 +62,7 @@ impl Envelope {
         let plain = Payload {
             msg: &match self.version {
                 RecordsVersion::One => padded(records),
-                RecordsVersion::Two => [encode(&anchor), padded(records)].concat(),
+                RecordsVersion::Two => compact::encode(anchor, records, &append.steps),
             },
             aad: &append.records_root.0,
         };
@@ -76,13 +77,13 @@ impl Envelope {
         };
         let plain = self.cipher.decrypt(&Nonce::default(), encrypted);
         let plain = plain.map_err(|_| Unreadable::Ciphertext)?;
-        let mut rest = &plain[..];
-        let anchor = (self.version == RecordsVersion::Two).then(|| Anchor::deserialize(&mut rest));
-        let anchor = anchor.transpose().map_err(|_| Unreadable::Encoding)?;
-        let records = Vec::<Record>::deserialize(&mut rest).ok();
-        let records = records.filter(|_| rest.iter().all(|byte| *byte == 0));
-        let records = records.filter(|all| all.iter().all(|it| it.since() <= self.version));
-        let records = records.ok_or(Unreadable::Encoding)?;
+        let decoded = match self.version {
+            RecordsVersion::One => unpadded(&plain).map(|records| (None, records)),
+            RecordsVersion::Two => compact::decode(&plain, &append.steps)
+                .map(|(anchor, records)| (Some(anchor), records)),
+        };
+        let decoded = decoded.filter(|(_, all)| all.iter().all(|it| it.since() <= self.version));
+        let (anchor, records) = decoded.ok_or(Unreadable::Encoding)?;
         let is_true = merkle::root(self.leaves(&records)) == append.records_root;
         is_true
             .then_some(Contents { anchor, records })
@@ -101,9 +102,29 @@ impl Envelope {
     }
 }
 
-/// How many bytes a record takes in an append. On a quiet day an append has one record, whose length would otherwise give away
+/// The most that a record takes in an append, where it has that step at that place.
+pub(crate) fn most_bytes(
+    version: RecordsVersion,
+    record: &Record,
+    step: Option<(u16, &Step)>,
+) -> usize {
+    match version {
+        RecordsVersion::One => padded_length(record),
+        RecordsVersion::Two => compact::most_bytes(record, step),
+    }
+}
+
+/// What the plaintext may take beside its records and their count.
+pub(crate) fn most_fixed_bytes(version: RecordsVersion) -> usize {
+    match version {
+        RecordsVersion::One => 0,
+        RecordsVersion::Two => compact::MOST_FIXED_BYTES,
+    }
+}
+
+/// How many bytes a record takes in version 1. On a quiet day an append has one record, whose length would otherwise give away
 /// that of a customer's id and an idempotency key, and so tie together the transfers of a customer with an unusual one.
-pub(crate) fn padded_length(record: &Record) -> usize {
+fn padded_length(record: &Record) -> usize {
     let length = borsh::object_length(record).expect("counting cannot fail");
     match record {
         Record::Deal(deal) if deal.route != Route::WithinFirm => {
@@ -129,6 +150,11 @@ fn padded(records: &[Record]) -> Vec<u8> {
         0,
     );
     plain
+}
+
+fn unpadded(mut plain: &[u8]) -> Option<Vec<Record>> {
+    let records = Vec::deserialize(&mut plain).ok()?;
+    plain.iter().all(|byte| *byte == 0).then_some(records)
 }
 
 /// The payment that carries `append`, with `records` encrypted in it.

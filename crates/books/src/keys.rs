@@ -11,7 +11,7 @@ use trellis_ledger::{Domain, Hash, PublicKey, SecretKey};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RecordsVersion {
     One = 1,
-    /// Its appends have an [`Anchor`](crate::Anchor), and can refuse an order in one ledger.
+    /// Its appends are compact, have an [`Anchor`](crate::Anchor), and can refuse an order in one ledger.
     Two = 2,
 }
 

@@ -117,20 +117,19 @@ fn place(draft: &mut Draft, placement: &Placement) -> Decided {
         Decision::Overtaken,
     )?;
     let deadline_ms = set_deadline(draft, &mut deal);
-    let step = placement
-        .terms
-        .as_ref()
-        .map(|it| initiation(draft, it, deadline_ms))
+    let step = (placement.terms.as_ref())
+        .map(|it| initiation(draft, it, placement.binding, deadline_ms))
         .transpose()?;
-    if step.is_some() {
-        deal.route = Route::Initiation {
-            step: draft.next_step(),
-        };
+    let place = step.as_ref().map(|_| draft.next_step());
+    if let Some(step) = place {
+        deal.route = Route::Initiation { step };
     }
     let passed = gate::pass(draft, deal, clearance)?;
     let Order { key, to, paid, .. } = &placement.order;
     let &Destination::Freeze { frozen, .. } = to else {
-        return record(draft, passed, Subject::Key(key.id), step);
+        record(draft, passed, Subject::Key(key.id), step)?;
+        draft.bindings.extend(place.zip(placement.binding));
+        return Ok(());
     };
     let freezing = placement
         .freeze
@@ -158,10 +157,17 @@ fn set_deadline(draft: &mut Draft, deal: &mut Deal) -> u64 {
     deal.deadline_ms.unwrap_or(u64::MAX)
 }
 
-fn initiation(draft: &Draft, terms: &Terms, deadline_ms: u64) -> Result<Step, Decision> {
+fn initiation(
+    draft: &Draft,
+    terms: &Terms,
+    binding: Option<Hash>,
+    deadline_ms: u64,
+) -> Result<Step, Decision> {
     let terms = Terms {
         expiry_ms: terms.expiry_ms.min(draft.expiry_ms),
-        ..terms.clone()
+        // It keeps the room for the root of all bindings.
+        reference: binding.map_or_else(|| terms.reference.clone(), |it| it.0.into()),
+        moves: terms.moves.clone(),
     };
     stop_if(
         !terms.is_well_formed(&draft.books.head.address),
@@ -289,7 +295,7 @@ pub fn undecided(draft: &mut Draft, key: &Key) -> Result<Option<Review>, Decisio
     stop_if(tables.answers.get(&key.id).is_some(), Decision::Done)?;
     let review = tables.reviews.get(&Review::id_of_order(key.id)).cloned();
     if let Some(review) = &review {
-        let is_another = review.key().is_none_or(|it| it.request != key.request);
+        let is_another = review.key().is_none_or(|it| !it.is_for(key.request));
         stop_if(is_another, Decision::KeyReused)?;
         stop_if(review.is_open(), Decision::Held)?;
     }

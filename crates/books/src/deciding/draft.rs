@@ -14,8 +14,9 @@ use super::request::Decision;
 use super::reserved::{Ahead, Budget, Reserved, Subject};
 use super::uncredited::Uncredited;
 use crate::anchor::Anchor;
+use crate::bindings::Bindings;
 use crate::books::{Books, RowsNeeded};
-use crate::envelope::{draft_append, padded_length};
+use crate::envelope::{draft_append, most_bytes, most_fixed_bytes};
 use crate::keys::{AccountKeys, RecordsVersion};
 use crate::records::{Reason, Record, Refusal, Route};
 use crate::rows::Stage;
@@ -46,6 +47,8 @@ pub struct Draft<'a> {
     pub reserved: Reserved,
     /// A request has had to wait only because of what this append already has.
     pub lacked_room: bool,
+    /// With the places of their steps.
+    pub bindings: Vec<(u16, Hash)>,
     append: Append,
     /// The append's own expiry. Its transfers may last until `expiry_ms`.
     last_ms: u64,
@@ -99,6 +102,7 @@ impl<'a> Draft<'a> {
             open_orders: OpenOrders::default(),
             reserved: Reserved::default(),
             lacked_room: false,
+            bindings: Vec::new(),
             append: Append::default(),
             last_ms: expiry_ms,
             records: Vec::new(),
@@ -162,17 +166,20 @@ impl<'a> Draft<'a> {
     ) -> Decided {
         self.grounds?;
         subjects.iter().try_for_each(|it| self.await_changes(it))?;
-        let bytes = borsh::object_length(&step).map(|it| it + padded_length(&record));
+        let room = ROOM_BYTES - most_fixed_bytes(self.version);
+        let placed = step.as_ref().map(|it| (self.next_step(), it));
+        let bytes =
+            borsh::object_length(&step).map(|it| it + most_bytes(self.version, &record, placed));
         let bytes = bytes
             .ok()
-            .filter(|it| *it <= ROOM_BYTES)
+            .filter(|it| *it <= room)
             .ok_or(Decision::Malformed)?;
         let payouts = match &step {
             Some(Step::Initiate(terms)) => terms.outputs().count(),
             _ => 0,
         };
         self.await_next_append_unless(
-            self.bytes + bytes <= ROOM_BYTES
+            self.bytes + bytes <= room
                 && self.payouts + payouts <= MAX_PAYOUTS
                 && self.append.steps.len() < MAX_STEPS
                 && self.issuer.is_none(),
@@ -186,7 +193,10 @@ impl<'a> Draft<'a> {
 
     /// Both are in one append or neither is, so nobody sees the books between them.
     pub fn push_pair(&mut self, first: Record, second: Item) -> Decided {
-        let (place, bytes) = (self.records.len(), padded_length(&first) + 1);
+        let (place, bytes) = (
+            self.records.len(),
+            most_bytes(self.version, &first, None) + 1,
+        );
         self.bytes += bytes;
         self.push(second).inspect_err(|_| self.bytes -= bytes)?;
         self.records.insert(place, first);
@@ -237,6 +247,17 @@ impl<'a> Draft<'a> {
     /// The ledger refuses a whole append for one freeze that it cannot make, so an issuer's order shares its append with nothing.
     pub fn close_with(&mut self, freezes: Vec<Freeze>, issuer: SecretKey) {
         (self.append.freezes, self.issuer) = (freezes, Some(issuer));
+    }
+
+    /// Gives each step that has a binding the reference of them all.
+    pub fn bind(&mut self) -> Option<Bindings> {
+        let bindings = Bindings::new(&self.bindings)?;
+        for (place, _) in &self.bindings {
+            if let Step::Initiate(terms) = &mut self.append.steps[usize::from(*place)] {
+                terms.reference = bindings.reference().0.into();
+            }
+        }
+        Some(bindings)
     }
 
     /// `None` if nothing was recorded.

@@ -48,6 +48,7 @@ use self::reserved::Ahead;
 pub use self::shares::OPEN_PER_PARTNER;
 pub use self::uncredited::Uncredited;
 use crate::anchor::Anchor;
+use crate::bindings::Bindings;
 use crate::books::{Books, RowsNeeded};
 use crate::keys::AccountKeys;
 use crate::records::Record;
@@ -90,6 +91,8 @@ pub struct Written {
     pub fitted: usize,
     /// Send its payment to a node, and the transfers that it initiates to their parties.
     pub flight: Option<Flight>,
+    /// If any of its placements has a binding. Each of their offers needs the path for [its step](Flight::step_of).
+    pub bindings: Option<Bindings>,
 }
 
 impl Writer {
@@ -132,6 +135,7 @@ impl Writer {
                 decisions,
                 fitted: requests.len(),
                 flight: None,
+                bindings: None,
             });
         };
         let expiry_ms = books.head.close_time_ms + self.lifetime_ms;
@@ -154,7 +158,7 @@ impl Writer {
         let mut names = BTreeSet::from_iter(self.flights.iter().map(|it| ShortId::of(&it.id)));
         names.extend(unwitnessed.map(|came| presence::nonce(&self.entropy, came)));
         self.open_orders = draft.open_orders.clone();
-        let blocked = draft.blocked();
+        let (blocked, bindings) = (draft.blocked(), draft.bind());
         let flight = draft.sign(keys, names, self.anchor)?;
         if let Some(flight) = &flight {
             self.adopt(flight.clone());
@@ -168,6 +172,7 @@ impl Writer {
             decisions,
             fitted,
             flight,
+            bindings,
         })
     }
 

@@ -75,6 +75,9 @@ pub struct Placement {
     pub credit: Option<Credit>,
     /// Unless all money stays in the account. Their expiry is cut to the writer's lifetime, so give one only for a quote.
     pub terms: Option<Terms>,
+    /// A hash of whom its transfer pays. With one, the terms' reference becomes that of the append's [`Bindings`](crate::Bindings).
+    /// Leave it out for a partner whose gateway takes no offer with a path.
+    pub binding: Option<Hash>,
     /// The screening service has allowed it.
     pub is_screened: bool,
     /// The phone numbers in its request, each with the customer that it was taken for.
@@ -205,6 +208,7 @@ impl Placement {
             trade: None,
             credit: None,
             terms: None,
+            binding: None,
             is_screened: false,
             named: Vec::new(),
             freeze: None,

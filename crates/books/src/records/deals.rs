@@ -10,6 +10,7 @@ use serde::Serialize;
 use trellis_ledger::accounts::{Payee, Terms};
 use trellis_ledger::{AssetId, Domain, Hash, PublicKey};
 
+use super::hashes::shortened;
 use crate::values::{DAY_MS, Id, Money, Text, as_digits};
 
 const TRADE_ID: Domain = Domain::new("trellis/books-trade-id");
@@ -44,7 +45,8 @@ pub struct Key {
     /// The payment's id, which follows from `text` and the first seed.
     pub id: Id,
     pub text: Text,
-    /// A hash under a key from the first seed, so a view key cannot test a guess at the request.
+    /// A hash under a key from the first seed, so a view key cannot test a guess at the request. It may be [`shortened`], so
+    /// compare it by [`Key::is_for`].
     pub request: Hash,
     /// The name of the token that asked.
     pub token: Text,
@@ -177,6 +179,13 @@ pub enum Share {
 
 /// A customer, and some money that it pays or gets.
 pub type Leg<'a> = (&'a Text, Money);
+
+impl Key {
+    /// Whether it was decided for the request with that hash. A key from before version 2 has its hash whole.
+    pub fn is_for(&self, request: Hash) -> bool {
+        shortened(self.request) == shortened(request)
+    }
+}
 
 impl Order {
     /// The customer whom it pays within the firm.

@@ -6,6 +6,7 @@
 mod base;
 mod customers;
 mod deals;
+mod hashes;
 mod intents;
 mod outcomes;
 mod payouts;
@@ -22,6 +23,8 @@ pub use self::deals::{
     Claim, Credit, Deal, Destination, Key, Leg, Order, Purpose, Route, Share, Source, Trade,
     net_of_moves,
 };
+pub(crate) use self::hashes::SHORT_HASH_BYTES;
+pub use self::hashes::shortened;
 pub use self::intents::{Ending, Intent};
 pub use self::outcomes::{
     Answer, Attempt, Cancellation, Keyless, Progress, Reason, Received, Refusal, Status,

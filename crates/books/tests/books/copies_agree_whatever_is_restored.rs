@@ -448,12 +448,23 @@ fn schedules() -> u64 {
 /// Set `SCHEDULES` for more.
 #[test]
 fn no_key_pays_twice_or_changes_its_answer_and_every_balance_is_right() {
+    run_schedules(false);
+}
+
+/// With `upgrades`, each account moves from version 1 to version 2 at a random step.
+pub fn run_schedules(upgrades: bool) {
     let scene = scene_with_limits();
     let mut seen = BTreeMap::<String, u64>::new();
     for seed in 0..schedules() {
         println!("seed {seed}");
         let mut run = Run::new(seed, scene.clone());
-        (0..STEPS).for_each(|step| run.step(step));
+        let rekeys = upgrades.then(|| FIRMS.map(|firm| (firm, run.rng.random_range(0..STEPS))));
+        for step in 0..STEPS {
+            for (firm, _) in rekeys.iter().flatten().filter(|(_, at)| *at == step) {
+                run.net.accept(&[run.net.upgrading(*firm)]);
+            }
+            run.step(step);
+        }
         run.heal();
         run.check();
         for answer in run.told.values() {

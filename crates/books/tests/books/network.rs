@@ -472,7 +472,10 @@ pub fn order(key: &str, payer: &str, to: Destination, paid: Money) -> Order {
         key: Key {
             id: id(key),
             text: text(key),
-            request: NAMES.hash_of(&(payer, &to, paid)),
+            request: match (VERSION, NAMES.hash_of(&(payer, &to, paid))) {
+                (RecordsVersion::One, whole) => whole,
+                (RecordsVersion::Two, whole) => shortened(whole),
+            },
             token: text("back-end"),
         },
         payer: text(payer),

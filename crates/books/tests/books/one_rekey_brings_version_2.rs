@@ -1,9 +1,10 @@
 //! An account writes the version of its keys.
 
 use serde_json::json;
-use trellis_books::records::{Destination, Reason, Record, Refusal};
+use trellis_books::records::*;
 use trellis_books::rows::Trouble;
 use trellis_books::*;
+use trellis_ledger::Hash;
 
 use crate::network::*;
 use crate::scene::*;
@@ -70,4 +71,33 @@ fn a_shortfall_before_it_is_unreadable_as_it_always_was() {
     it.accept(&[it.net.forge(NORTH, Vec::new(), &[shortfall])]);
     assert_eq!(it.is(NORTH, "k"), Is::Undecided);
     assert_eq!(it.troubles(NORTH), [Trouble::Unreadable]);
+}
+
+/// Copies from before the rekey are restored after it, and old keys are sent again.
+#[test]
+fn no_key_pays_twice_or_changes_its_answer_whenever_it_comes() {
+    crate::copies_agree_whatever_is_restored::run_schedules(true);
+}
+
+#[test]
+fn an_order_that_was_held_before_it_is_known_by_its_shortened_hash() {
+    let mut it = Scene::new();
+    let whole = order("k", "ann", Destination::Customer(text("bob")), usd(1));
+    let referral = Referral {
+        key: whole.key.clone(),
+        customer: text("ann"),
+        money: usd(1),
+        payee: Some(text("bob")),
+        reason: None,
+        details: Hash::default(),
+    };
+    it.set(NORTH, policy(Rules::default()));
+    it.record(NORTH, Request::Refer(referral));
+    it.accept(&[it.net.upgrading(NORTH)]);
+    let decisions = [whole.key.request, Hash([1; 32])].map(|request| {
+        let mut again = whole.clone();
+        again.key.request = shortened(request);
+        it.would(NORTH, ordering(again, None))
+    });
+    assert_eq!(decisions, [Decision::Held, Decision::KeyReused]);
 }
