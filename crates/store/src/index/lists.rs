@@ -9,10 +9,8 @@ use std::{fs, io};
 use borsh::BorshDeserialize;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::IndexError;
-
 /// Call it before the store in `folder` is opened. It is no error if there is none yet.
-pub(super) fn check_lists(folder: &Path) -> Result<(), IndexError> {
+pub fn check_lists(folder: &Path) -> io::Result<()> {
     let keyspaces = match fs::read_dir(folder.join("keyspaces")) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         listed => listed?,
@@ -25,7 +23,7 @@ pub(super) fn check_lists(folder: &Path) -> Result<(), IndexError> {
         let list = keyspace.join(format!("v{number}"));
         if xxh3_128(&fs::read(&list)?) != checksum {
             let cause = format!("{} is damaged", list.display());
-            return Err(IndexError::Unusable(cause));
+            return Err(io::Error::other(cause));
         }
     }
     Ok(())

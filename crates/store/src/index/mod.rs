@@ -30,6 +30,7 @@ pub use feed::Index;
 pub use history::{Cursor, Entry, Movement, Order, Origin, Statement};
 pub use holdings::{Balance, BySize, Holdings, Largest};
 pub use keys::Place;
+pub use lists::check_lists;
 pub use reader::Reader;
 
 use trellis_replica::StorageError;
