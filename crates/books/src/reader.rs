@@ -3,9 +3,11 @@
 //! Nearly all of a ledger is other firms' business, and a database cannot be asked about 400,000 owners a second. So the reader
 //! keeps a Bloom filter of the customers' addresses. What passes it by chance is looked up and ignored.
 
+use std::collections::BTreeSet;
+
 use fastbloom::BloomFilter;
 use trellis_ledger::accounts::{Act, Append, Effect, Outcome, Terms};
-use trellis_ledger::{Hash, Header, Ledger, PaymentView, PublicKey};
+use trellis_ledger::{AssetId, Freeze, Hash, Header, Ledger, PaymentView, PublicKey};
 
 use crate::envelope::{Contents, Envelope};
 use crate::keys::ViewKey;
@@ -27,6 +29,8 @@ pub struct Reader {
 pub struct Extract<'a> {
     pub(crate) header: &'a Header,
     pub(crate) facts: Vec<Fact<'a>>,
+    /// The assets in which the ledger freezes anyone at all.
+    pub(crate) freezes: BTreeSet<AssetId>,
     /// What [`Reader::known`] was.
     pub(crate) known: u64,
     /// The signing keys of the seeds that it was read with.
@@ -116,6 +120,7 @@ impl Reader {
     /// `ledger` must be proved, and its body checked.
     pub fn read<'a>(&mut self, ledger: &'a Ledger) -> Extract<'a> {
         let (mut facts, me, network) = (Vec::new(), self.account, self.network);
+        let mut freezes = BTreeSet::new();
         for effect in ledger.effects(&network) {
             match effect {
                 Effect::Applied {
@@ -125,7 +130,9 @@ impl Reader {
                     if payment.account() == Some(me) {
                         facts.extend(self.action(payment));
                     }
-                    facts.extend(self.paid(payment, first_output));
+                    let orders = payment.freezes();
+                    freezes.extend(orders.iter().filter(|it| it.frozen).map(|it| it.asset));
+                    facts.extend(self.paid(payment, &orders, first_output));
                 }
                 Effect::Settled {
                     id,
@@ -137,7 +144,7 @@ impl Reader {
                     if terms.parties().contains(&me) {
                         facts.push(Fact::Settled { id, terms });
                     }
-                    facts.extend(self.paid(payment, first_output));
+                    facts.extend(self.paid(payment, &[], first_output));
                 }
                 Effect::Ended {
                     account,
@@ -159,12 +166,18 @@ impl Reader {
         Extract {
             header,
             facts,
+            freezes,
             known: self.known,
             signers: self.keys.iter().map(|it| it.signer).collect(),
         }
     }
 
-    fn paid<'a>(&self, payment: PaymentView<'a>, first_output: u64) -> Option<Fact<'a>> {
+    fn paid<'a>(
+        &self,
+        payment: PaymentView<'a>,
+        freezes: &[Freeze],
+        first_output: u64,
+    ) -> Option<Fact<'a>> {
         let may_be_ours = |key: PublicKey| {
             key == self.account || self.addresses.contains(&key.0[..Reader::PREFIX_BYTES])
         };
@@ -173,10 +186,7 @@ impl Reader {
         let may_matter = changes_supply
             || payment.outputs().any(|output| may_be_ours(output.owner))
             || payment.signers().any(may_be_ours)
-            || payment
-                .freezes()
-                .iter()
-                .any(|order| may_be_ours(order.owner));
+            || freezes.iter().any(|order| may_be_ours(order.owner));
         may_matter.then(|| Fact::Paid {
             id: payment.id(&self.network),
             payment,

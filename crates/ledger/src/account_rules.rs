@@ -1,11 +1,13 @@
-//! Whether a ledger can take an action. Its steps cannot change the answer: each of those gets a result of its own.
+//! Whether a ledger can take an action. Of its steps only a guard can change the answer: the others get results of their own.
 
 use std::collections::BTreeSet;
 
 use crate::accounts::Account;
-use crate::actions::{Act, Action, Append, MAX_SPONSORED_ACCOUNTS, Mandate, Opening, require};
-use crate::charter::OWN_KEYS_PROTOCOL;
-use crate::{PaymentView, PublicKey, Rejection, State};
+use crate::actions::{
+    Act, Action, Append, MAX_SPONSORED_ACCOUNTS, Mandate, Opening, Step, require,
+};
+use crate::charter::{GUARDS_PROTOCOL, OWN_KEYS_PROTOCOL};
+use crate::{ACCOUNT_FORMAT, PaymentView, PublicKey, Rejection, State};
 
 impl State {
     /// `action` is the payment's own, and well formed.
@@ -24,6 +26,7 @@ impl State {
             Act::Append(append) => {
                 let id = payment.id(&self.network());
                 account?.check_conflicts(&id, append)?;
+                self.check_guards(append)?;
                 if self.is_notice(payment, account?, append, now_ms) {
                     return Ok(());
                 }
@@ -38,6 +41,23 @@ impl State {
             let held = account.balance(asset).saturating_add(change.issued);
             let is_free = !is_frozen && held >= change.redeemed;
             require(is_free, Rejection::CannotRedeem { asset })?;
+        }
+        Ok(())
+    }
+
+    /// It comes after the conflict check, which knows a copy of an append that was accepted before the freeze.
+    fn check_guards(&self, append: &Append) -> Result<(), Rejection> {
+        let is_in_force = self.rulebook().charter.protocol >= GUARDS_PROTOCOL;
+        for step in &append.steps {
+            if let Step::Guard { asset, since_ms } = *step {
+                let format = ACCOUNT_FORMAT;
+                require(is_in_force, Rejection::NewerFormat { format })?;
+                let last_ms = self.books.last_freezes.get(&asset);
+                require(
+                    last_ms.is_none_or(|it| *it <= since_ms),
+                    Rejection::FreezeSince { asset },
+                )?;
+            }
         }
         Ok(())
     }

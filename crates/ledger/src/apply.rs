@@ -3,10 +3,10 @@
 use crate::accounts::{Progress, Room, Settlement};
 use crate::applied::Commitments;
 use crate::buckets::Buckets;
-use crate::state::bounds_growth;
+use crate::state::{bounds_growth, has_guards};
 use crate::{
-    Applied, Batch, Checked, Hash, Header, Ledger, Output, PaymentView, Proposal, Results, State,
-    SupplyChange,
+    Applied, AssetId, Batch, Checked, Hash, Header, Ledger, Output, PaymentView, Proposal, Results,
+    State, SupplyChange,
 };
 
 impl State {
@@ -156,6 +156,9 @@ impl State {
     ) -> Option<()> {
         for order in payment.freezes() {
             self.books.frozen.apply(order);
+            if order.frozen && has_guards(&self.books.governance) {
+                (self.books.last_freezes).insert(order.asset, progress.close_time_ms);
+            }
         }
         self.settlement(progress).take(id, payment)
     }
@@ -186,9 +189,16 @@ impl State {
                 .lanes
                 .take(batch.lane(), batch.number(), self.window as usize - 1);
         }
+        let had_guards = has_guards(&books.governance);
         books
             .governance
             .apply(&self.network, sequence, close_time_ms, batches, self.window);
+        if has_guards(&books.governance) && !had_guards {
+            // The times of earlier freezes were not kept, so any may have been just now.
+            let assets = (0..=AssetId::MAX).zip(&books.governance.rulebook().assets);
+            let freezable = assets.filter(|(_, rules)| rules.freezable);
+            books.last_freezes = freezable.map(|(id, _)| (id, close_time_ms)).collect();
+        }
         if !bounds_growth(&books.governance) {
             books.buckets = Buckets::default();
         }

@@ -17,6 +17,9 @@ pub const NEWEST_PROTOCOL: u16 = 3;
 /// From this version on, ledgers refuse keys that anyone can sign for, an account's tag can name its first key, and the firms
 /// together can replace an account's lost key.
 pub const OWN_KEYS_PROTOCOL: u16 = 3;
+/// From this version on, an append can have a [guard](crate::accounts::Step::Guard) against freezes. That version is not complete,
+/// so only tests and the simulator run it.
+pub const GUARDS_PROTOCOL: u16 = 4;
 /// From this version on, a rollback margin of 0 is always one that the firms have chosen.
 const CHOSEN_MARGIN_PROTOCOL: u16 = 3;
 

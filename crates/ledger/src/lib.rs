@@ -60,7 +60,8 @@ pub use applied::Applied;
 pub use batch::{Batch, BatchError, MAX_NOTICES};
 pub use ceilings::Ceilings;
 pub use charter::{
-    Charter, MAX_BATCH_BYTES, MAX_WINDOW, NEWEST_PROTOCOL, OWN_KEYS_PROTOCOL, TooSlow,
+    Charter, GUARDS_PROTOCOL, MAX_BATCH_BYTES, MAX_WINDOW, NEWEST_PROTOCOL, OWN_KEYS_PROTOCOL,
+    TooSlow,
 };
 pub use commit::{Backed, Commit, CommitVote};
 pub use freeze::{Freeze, Frozen, MAX_FROZEN_OWNERS};

@@ -118,6 +118,10 @@ pub enum Rejection {
     AnybodysKey,
     #[error("the account's tag keeps that address for another first key; get a new mandate")]
     OtherHolder,
+    #[error(
+        "an owner of asset {asset} has been frozen since the time in the append's guard; catch up, and decide again"
+    )]
+    FreezeSince { asset: AssetId },
 }
 
 impl Rejection {

@@ -1,5 +1,6 @@
 //! All that a node must hold in memory to close the next ledger. The outputs themselves stay on disk.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -7,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::accounts::{ACCOUNTS_PROTOCOL, Accounts};
 use crate::buckets::Buckets;
+use crate::charter::GUARDS_PROTOCOL;
 use crate::genesis::OUTPUTS;
 use crate::lanes::Lanes;
 use crate::trust::{Edit, Governance, Roster, Stage};
@@ -16,6 +18,7 @@ use crate::{
 };
 
 pub(crate) const STATE: Domain = Domain::new("trellis/state");
+const LAST_FREEZES: Domain = Domain::new("trellis/last-freezes");
 const HOLDINGS: Domain = Domain::new("trellis/holdings");
 
 /// Every ledger that has changed the trust map, with the edit that did it, oldest first.
@@ -45,9 +48,11 @@ pub(crate) struct Books {
     pub buckets: Buckets,
     /// Empty unless an asset is freezable.
     pub frozen: Frozen,
+    /// The close time of each asset's last freeze. Empty before protocol 4.
+    pub last_freezes: BTreeMap<AssetId, u64>,
     /// Empty before protocol 2.
     pub accounts: Accounts,
-    /// The bytes that [`Books::commit`] last hashed, and the hash of the spent bits then.
+    /// The bytes that [`Books::commit`] last hashed, and the hash of the spent bits and the last freezes then.
     pub committed: Arc<[u8]>,
     pub spent_hash: Hash,
 }
@@ -55,6 +60,10 @@ pub(crate) struct Books {
 impl Books {
     pub fn commit(&mut self, output_count: u64) -> Hash {
         self.spent_hash = self.spent.commit(output_count);
+        // They share that place, so that readers of a state's bytes need not know of them.
+        if !self.last_freezes.is_empty() {
+            self.spent_hash = LAST_FREEZES.hash_of(&(self.spent_hash, &self.last_freezes));
+        }
         let accounts = (!self.accounts.is_empty()).then(|| self.accounts.root());
         let always = (
             holdings_hash(self.spent_hash, accounts),
@@ -82,6 +91,10 @@ fn has_accounts(governance: &Governance) -> bool {
     governance.rulebook().charter.protocol >= ACCOUNTS_PROTOCOL
 }
 
+pub(crate) fn has_guards(governance: &Governance) -> bool {
+    governance.rulebook().charter.protocol >= GUARDS_PROTOCOL
+}
+
 pub(crate) fn bounds_growth(governance: &Governance) -> bool {
     governance.rulebook().junk.growth_per_s > 0
 }
@@ -102,6 +115,9 @@ impl BorshSerialize for Books {
         if has_accounts(&self.governance) {
             self.accounts.serialize(writer)?;
         }
+        if has_guards(&self.governance) {
+            self.last_freezes.serialize(writer)?;
+        }
         Ok(())
     }
 }
@@ -121,6 +137,10 @@ impl BorshDeserialize for Books {
             true => Accounts::deserialize_reader(reader)?,
             false => Accounts::default(),
         };
+        let last_freezes = match has_guards(&governance) {
+            true => BTreeMap::deserialize_reader(reader)?,
+            false => BTreeMap::new(),
+        };
         Ok(Books {
             spent,
             supply,
@@ -128,6 +148,7 @@ impl BorshDeserialize for Books {
             governance,
             buckets,
             frozen,
+            last_freezes,
             accounts,
             committed: Arc::default(),
             spent_hash: Hash::default(),
@@ -146,6 +167,7 @@ impl State {
             governance: Governance::new(genesis.map.clone(), genesis.rulebook()),
             buckets: Buckets::default(),
             frozen: Frozen::default(),
+            last_freezes: BTreeMap::new(),
             accounts: Accounts::default(),
             committed: Arc::default(),
             spent_hash: Hash::default(),

@@ -8,6 +8,7 @@ use trellis_ledger::accounts::{
 use trellis_ledger::{AssetId, Freeze, Hash, SecretKey};
 
 use super::flight::Flight;
+use super::guards::Freezes;
 use super::open_orders::OpenOrders;
 use super::refusals::Refusals;
 use super::request::Decision;
@@ -25,6 +26,9 @@ use crate::values::{DAY_MS, Id, Text};
 /// What is left beside the names, and 256 bytes for the basis, the root, the lengths and the cipher's tag.
 const ROOM_BYTES: usize = MAX_ACTION_BYTES - 8 * MAX_NAMES - 256;
 
+/// Its tag, an asset and a time.
+const GUARD_BYTES: usize = 1 + 2 + 8;
+
 /// `Ok` means that the request is recorded.
 pub type Decided = Result<(), Decision>;
 
@@ -37,6 +41,10 @@ pub struct Draft<'a> {
     pub clock_ms: u64,
     pub least_amounts: &'a [u64],
     pub freezable: &'a [AssetId],
+    /// `None` unless it may have guards.
+    pub freezes: Option<&'a Freezes>,
+    /// Their guards come after its other steps.
+    guarded: BTreeSet<AssetId>,
     /// Whether the books are present for the request that is being decided, and whether its grounds hold.
     pub is_present: bool,
     pub grounds: Decided,
@@ -94,6 +102,8 @@ impl<'a> Draft<'a> {
             clock_ms: 0,
             least_amounts,
             freezable: &[],
+            freezes: None,
+            guarded: BTreeSet::new(),
             is_present: true,
             grounds: Ok(()),
             uncredited,
@@ -137,6 +147,30 @@ impl<'a> Draft<'a> {
         stop_if(!self.is_present, Decision::Behind)
     }
 
+    /// For a debit. It goes on only if the books are present, or the ledger will refuse the append after a freeze that they lack.
+    pub fn rule_out_freezes(&mut self, asset: AssetId) -> Decided {
+        if self.is_present || !self.freezable.contains(&asset) || self.guarded.contains(&asset) {
+            return Ok(());
+        }
+        let may_guard = (self.freezes).is_some_and(|it| it.is_calm(asset, self.now_ms()));
+        stop_if(!may_guard, Decision::Behind)?;
+        self.await_next_append_unless(self.has_room_for(GUARD_BYTES))?;
+        self.bytes += GUARD_BYTES;
+        self.guarded.insert(asset);
+        Ok(())
+    }
+
+    fn room(&self) -> usize {
+        ROOM_BYTES - most_fixed_bytes(self.version)
+    }
+
+    /// And for a step.
+    fn has_room_for(&self, bytes: usize) -> bool {
+        self.bytes + bytes <= self.room()
+            && self.append.steps.len() + self.guarded.len() < MAX_STEPS
+            && self.issuer.is_none()
+    }
+
     /// Waits unless `amount` fits in what the posted books have `left`, beside all that is in flight.
     pub fn await_room(&self, budget: &Budget, left: i128, amount: u64) -> Decided {
         wait_unless(self.taken(budget) + i128::from(amount) <= left)
@@ -166,23 +200,19 @@ impl<'a> Draft<'a> {
     ) -> Decided {
         self.grounds?;
         subjects.iter().try_for_each(|it| self.await_changes(it))?;
-        let room = ROOM_BYTES - most_fixed_bytes(self.version);
         let placed = step.as_ref().map(|it| (self.next_step(), it));
         let bytes =
             borsh::object_length(&step).map(|it| it + most_bytes(self.version, &record, placed));
         let bytes = bytes
             .ok()
-            .filter(|it| *it <= room)
+            .filter(|it| *it <= self.room())
             .ok_or(Decision::Malformed)?;
         let payouts = match &step {
             Some(Step::Initiate(terms)) => terms.outputs().count(),
             _ => 0,
         };
         self.await_next_append_unless(
-            self.bytes + bytes <= room
-                && self.payouts + payouts <= MAX_PAYOUTS
-                && self.append.steps.len() < MAX_STEPS
-                && self.issuer.is_none(),
+            self.has_room_for(bytes) && self.payouts + payouts <= MAX_PAYOUTS,
         )?;
         (self.bytes, self.payouts) = (self.bytes + bytes, self.payouts + payouts);
         self.records.push(record);
@@ -273,6 +303,12 @@ impl<'a> Draft<'a> {
             return Ok(None);
         };
         (append.basis, append.names) = (account.basis, names.into_iter().collect());
+        let since_ms = head.close_time_ms;
+        let guards = self
+            .guarded
+            .iter()
+            .map(|&asset| Step::Guard { asset, since_ms });
+        append.steps.extend(guards);
         let signers = Vec::from_iter([&keys.signing].into_iter().chain(&self.issuer));
         let unsigned = draft_append(
             &keys.view,

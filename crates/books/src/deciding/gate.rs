@@ -70,8 +70,8 @@ pub fn pass(draft: &mut Draft, deal: Deal, clearance: Clearance) -> Result<Passe
         .min_by_key(|it| *it == Decision::Wait)
         .map_or(Ok(()), Err)?;
     // The ledger knows no customers, so only these books stand between a frozen one and its money.
-    if (deal.debits()).any(|(_, it)| it.amount > 0 && draft.freezable.contains(&it.asset)) {
-        draft.await_the_present()?;
+    for (_, debit) in deal.debits().filter(|(_, it)| it.amount > 0) {
+        draft.rule_out_freezes(debit.asset)?;
     }
 
     let review = returned.map(|review| Subject::Review(review.id));

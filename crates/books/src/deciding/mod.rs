@@ -13,6 +13,7 @@ mod flight;
 mod foresight;
 mod gate;
 mod grounds;
+mod guards;
 mod intents;
 mod limits;
 mod open_orders;
@@ -38,6 +39,7 @@ pub use self::deals::AUTHORIZATION_MS;
 use self::draft::{Decided, Draft, Item};
 pub use self::flight::Flight;
 pub use self::grounds::{Asked, Authority, Credential, Grounds, Premise};
+use self::guards::Freezes;
 use self::open_orders::OpenOrders;
 use self::presence::Presence;
 pub use self::presence::Stamp;
@@ -50,7 +52,7 @@ pub use self::uncredited::Uncredited;
 use crate::anchor::Anchor;
 use crate::bindings::Bindings;
 use crate::books::{Books, RowsNeeded};
-use crate::keys::AccountKeys;
+use crate::keys::{AccountKeys, RecordsVersion};
 use crate::records::Record;
 
 /// Each append names all that are in flight.
@@ -68,12 +70,17 @@ pub struct Writer {
     pub least_amounts: Vec<u64>,
     /// The assets that an issuer can freeze.
     pub freezable: Vec<AssetId>,
+    /// Whether debits in those assets go under a guard against freezes, and so take one ledger in place of two. It is off by
+    /// default since it needs version 2 of the records and protocol 4. Turn it on once the books have a ledger of that protocol,
+    /// and call [`Writer::note_freezes`]. See `journal/guard-against-freezes.md`.
+    pub uses_guards: bool,
     /// Random bytes that no other process has.
     pub entropy: Hash,
     /// The machine's time, which only says how long the network has rested since the last posted ledger.
     pub clock_ms: u64,
     pub uncredited: Arc<Uncredited>,
     anchor: Anchor,
+    freezes: Freezes,
     flights: Vec<Flight>,
     /// The last that were released, of which some may yet be accepted.
     released: VecDeque<ShortId>,
@@ -110,7 +117,9 @@ impl Writer {
             blocks: OwedBlocks::default(),
             clock_ms: 0,
             uncredited: Arc::default(),
+            uses_guards: false,
             anchor: Anchor::default(),
+            freezes: Freezes::default(),
             flights: Vec::new(),
             released: VecDeque::new(),
             ahead: Ahead::default(),
@@ -151,6 +160,8 @@ impl Writer {
         );
         (draft.clock_ms, draft.freezable) = (self.clock_ms, &self.freezable);
         draft.version = keys.view.version();
+        let has_guards = self.uses_guards && draft.version >= RecordsVersion::Two;
+        draft.freezes = has_guards.then_some(&self.freezes);
         draft.open_orders = self.open_orders.clone();
         let (decisions, fitted) =
             decide_all(&mut draft, requests, &self.blocks, self.presence.proven());

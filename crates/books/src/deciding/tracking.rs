@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use trellis_ledger::AssetId;
 use trellis_ledger::accounts::{Append, ShortId};
 
 use super::Writer;
@@ -22,6 +23,20 @@ impl Writer {
             self.released.truncate(REMEMBERED_FLIGHTS - 1);
             self.released.push_front(ShortId::of(&flight.id));
         }
+    }
+
+    /// Takes in a posting's [freezes](crate::Posted::freezes), and gives up the appends whose guards they have voided. Ask for
+    /// their requests again. Only speed depends on this.
+    pub fn note_freezes(&mut self, freezes: &[(AssetId, u64)]) {
+        if freezes.is_empty() {
+            return;
+        }
+        let mut known = std::mem::take(&mut self.freezes);
+        for &(asset, close_time_ms) in freezes {
+            known.note(asset, close_time_ms);
+        }
+        self.release(|flight| known.have_voided(flight));
+        self.freezes = known;
     }
 
     /// Takes on an append of another process, so that its own respect that one's reservations, and name it.

@@ -44,6 +44,8 @@ pub struct Posted {
     /// Those of the accepted appends that have one, in the ledgers' order. Appends are accepted in any order, so the last need
     /// not be the highest.
     pub anchors: Vec<Anchor>,
+    /// Each asset in which a ledger has frozen anyone at all, with its close time. See [`Writer::note_freezes`](crate::Writer::note_freezes).
+    pub freezes: Vec<(AssetId, u64)>,
 }
 
 impl Posted {
@@ -57,6 +59,7 @@ impl Posted {
             erased,
             appends,
             anchors,
+            freezes,
         } = later;
         self.entries.extend(entries);
         self.events.extend(events);
@@ -67,6 +70,7 @@ impl Posted {
         self.erased.extend(erased);
         self.appends.extend(appends);
         self.anchors.extend(anchors);
+        self.freezes.extend(freezes);
     }
 }
 
@@ -167,6 +171,7 @@ fn post_ledger(
     Extract {
         header,
         facts,
+        freezes,
         signers,
         ..
     }: &Extract,
@@ -210,6 +215,7 @@ fn post_ledger(
         }
     }
     posting.close(Link::of(header))?;
+    (posted.freezes).extend(freezes.iter().map(|it| (*it, header.close_time_ms)));
     Ok(Next::Onward)
 }
 

@@ -3,7 +3,7 @@
 use serde_json::json;
 use trellis_books::records::*;
 use trellis_books::*;
-use trellis_ledger::accounts::{Append, MAX_ACTION_BYTES, Step};
+use trellis_ledger::accounts::{Append, MAX_ACTION_BYTES, Move, Payee, Step, Terms, Transfer};
 use trellis_ledger::{Domain, Hash};
 
 use crate::network::*;
@@ -64,12 +64,24 @@ fn remittances_share_a_reference_to_which_each_has_a_path_from_its_own_binding_a
 /// If this changes, no firm in version 2 reads its books again.
 #[test]
 fn the_keys_from_a_seed_and_the_bytes_of_each_form_are_pinned() {
-    let (net, transfer) = (Network::new(1), Hash([2; 32]));
-    let terms = net.terms(&[(NORTH, net.party(EAST), usd(5))]);
-    let offered = trellis_ledger::accounts::Transfer {
+    let (from, to, transfer) = (
+        key("from").public(),
+        Payee::Account(key("to").public()),
+        Hash([2; 32]),
+    );
+    let terms = Terms {
+        moves: vec![Move {
+            from,
+            to,
+            asset: USD,
+            amount: 5,
+        }],
+        ..Terms::default()
+    };
+    let offered = Transfer {
         append: transfer,
         place: 0,
-        initiator: net.address(NORTH),
+        initiator: from,
         terms: terms.clone(),
     };
     let [
@@ -141,7 +153,7 @@ fn the_keys_from_a_seed_and_the_bytes_of_each_form_are_pinned() {
         ),
         (
             459,
-            "4ef1da22704bd5961e0d889e2cf799312f5fcb0608682590bd521016ea42215e"
+            "5f8af779fe5fbf38d881c558cc96de9d0c89cf4ada4d5471b9b7d1270d09d470"
         )
     );
 }

@@ -196,7 +196,11 @@ impl Run {
 
 #[test]
 fn each_refusal_was_true_and_each_payment_allowed_while_its_request_waited() {
-    let (mut scene, mut seen) = (Scene::new(), BTreeSet::new());
+    run_schedules(Scene::new());
+}
+
+pub fn run_schedules(mut scene: Scene) {
+    let mut seen = BTreeSet::new();
     scene.change(NORTH, new_secret(Hash::default()));
     scene.change(
         NORTH,

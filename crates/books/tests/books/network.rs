@@ -101,7 +101,10 @@ impl Network {
             name: "books".into(),
             close_time_ms: 20_000 * DAY_MS,
             charter: Charter {
-                protocol: ACCOUNTS_PROTOCOL,
+                protocol: match VERSION {
+                    RecordsVersion::One => ACCOUNTS_PROTOCOL,
+                    RecordsVersion::Two => GUARDS_PROTOCOL,
+                },
                 ..Charter::default()
             },
             assets: vec![asset("USD"), asset("KES")],
@@ -615,6 +618,7 @@ impl Gateway {
                 || posted.appends.contains(&it.id)
                 || it.payment.view().expiry_ms() <= now_ms
         });
+        self.writer.note_freezes(&posted.freezes);
         self.history.entries.extend(posted.entries);
         self.history.events.extend(posted.events);
         self.history.alarms.extend(posted.alarms);

@@ -55,6 +55,7 @@ impl Log {
                 erased,
                 appends,
                 anchors,
+                freezes: _,
             } = post(&mut gateway.books, &run).unwrap().unwrap();
             assert_eq!(anchors, []);
             gateway.books.commit();

@@ -152,6 +152,7 @@ impl Settlement<'_> {
                     expiry_ms,
                 } => self.authorize(&quota, transfer, &initiator, expiry_ms)?,
                 Step::Cancel { transfer } => self.end(me, transfer, Outcome::Cancelled)?,
+                Step::Guard { .. } => {}
             }
         }
         Some(())

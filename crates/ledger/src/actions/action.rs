@@ -8,7 +8,8 @@ use super::basis::{Basis, MAX_NAMES, ShortId};
 use super::transfer::{Terms, Transfer};
 use crate::name::is_name;
 use crate::{
-    ACCOUNT_FORMAT, Domain, Freeze, Hash, Output, PaymentView, PublicKey, SecretKey, Signature,
+    ACCOUNT_FORMAT, AssetId, Domain, Freeze, Hash, Output, PaymentView, PublicKey, SecretKey,
+    Signature,
 };
 
 /// How many accounts a member firm can open, its own included. None is ever closed.
@@ -77,6 +78,14 @@ pub enum Step {
     /// Ends the account's own initiation or authorization, if that is open. It has no result of its own.
     Cancel {
         transfer: Hash,
+    },
+    /// It does nothing. But no ledger takes its append once anyone has been frozen in the asset since the ledger that closed at
+    /// `since_ms`. So a holder that keeps customers' balances can spend them without knowing that its books are up to date.
+    ///
+    /// It names a time, since a ledger's number is used again after a restart.
+    Guard {
+        asset: AssetId,
+        since_ms: u64,
     },
 }
 

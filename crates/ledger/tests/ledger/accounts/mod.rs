@@ -1,5 +1,6 @@
 //! The promises of settlement accounts.
 
+mod a_guarded_append_never_follows_a_freeze;
 mod a_quorum_replaces_a_lost_key;
 mod a_stale_writer_gets_nothing_accepted;
 mod malformed_actions_are_refused;

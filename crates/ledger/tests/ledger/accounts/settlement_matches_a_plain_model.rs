@@ -110,6 +110,7 @@ impl Model {
                     ..
                 } => self.enter(account, transfer, expiry_ms, None),
                 Step::Cancel { transfer } => self.end(account, transfer, Outcome::Cancelled),
+                Step::Guard { .. } => {}
             }
         }
         true

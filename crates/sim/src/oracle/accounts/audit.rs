@@ -105,7 +105,7 @@ impl Audit {
                     .entry((transfer, account))
                     .or_default()
                     .push(expiry_ms),
-                Step::Cancel { .. } => {}
+                Step::Cancel { .. } | Step::Guard { .. } => {}
             }
         }
         Ok(())

@@ -104,6 +104,7 @@ impl AccountModel {
                     }
                 }
                 Step::Cancel { transfer } => self.end(me, transfer, Outcome::Cancelled),
+                Step::Guard { .. } => {}
             }
         }
     }
