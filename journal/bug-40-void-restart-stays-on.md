@@ -9,6 +9,6 @@ last decision, which such a motion changes alone.
 **The fix.** `Chain::append` also compares the last decision, as part of [the occasion](bug-74-old-signatures-come-back.md). Working the membership out after every ledger while a plan is installed would do too,
 but it checks the plan's signatures, and a node that replays a long history would pay that for each ledger.
 
-**The test.** `a_motion_that_changes_nothing_voids_an_installed_restart`, in `crates/sim/tests/decisions_hold_against_one_firm.rs`.
+**The test.** `a_motion_that_changes_nothing_voids_an_installed_restart`, in `crates/sim/tests/sim/decisions_hold_against_one_firm.rs`.
 
 **The cost.** None.

@@ -9,7 +9,7 @@ minutes. Near 2^64, every node panicked on an addition.
 Validators endorse no motion that raises the pace past it, and `trellis genesis` founds no such network. It is not a rule of apply, so all old
 history replays. A network that is slower already can still add nodes, and vote for any faster pace.
 
-**The tests.** `validators_pass_no_pace_*` in `crates/sim/tests/decisions_hold_against_one_firm.rs`, `tests/operating/no-motion-stops-the-ledger.test.js`,
+**The tests.** `validators_pass_no_pace_*` in `crates/sim/tests/sim/decisions_hold_against_one_firm.rs`, `tests/operating/no-motion-stops-the-ledger.test.js`,
 and, for the bounds themselves, `no_pace_is_endorsed_at_which_edits_or_payments_would_expire_between_ledgers`.
 
 **The cost.** No network can choose ledgers more than a minute apart.

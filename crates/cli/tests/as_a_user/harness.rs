@@ -1,5 +1,6 @@
 //! A folder to run commands in, and a devnet in it.
 
+use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::net::{TcpListener, TcpStream};
 use std::ops::Range;
@@ -102,6 +103,13 @@ impl Ran {
 
 pub struct User(TempDir);
 
+impl Drop for User {
+    /// A failed test's folder stays, with the logs in it.
+    fn drop(&mut self) {
+        self.0.disable_cleanup(std::thread::panicking());
+    }
+}
+
 impl User {
     pub fn new() -> User {
         User(tempfile::tempdir().unwrap())
@@ -117,6 +125,16 @@ impl User {
 
     pub fn write(&self, name: &str, text: &str) {
         std::fs::write(self.path(name), text).unwrap();
+    }
+
+    /// The file `NAME.log`, to append to.
+    pub fn log(&self, name: &str) -> File {
+        let path = self.path(&format!("{name}.log"));
+        File::options()
+            .create(true)
+            .append(true)
+            .open(path)
+            .unwrap()
     }
 
     /// With none of the caller's own settings, and the wallet of the devnet in this folder.

@@ -2,7 +2,6 @@
 //!
 //! `TRELLIS_OLD` may name an older `trellis` to upgrade from.
 
-use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -69,7 +68,8 @@ impl Network {
         self.nodes[node] = None;
         let mut command = self.user.program(program);
         command.args(["node", &self.config(node)]);
-        self.nodes[node] = Some(Running(command.stderr(Stdio::null()).spawn().unwrap()));
+        command.stderr(self.user.log(&self.names[node]));
+        self.nodes[node] = Some(Running(command.spawn().unwrap()));
     }
 
     pub fn start_all(&mut self, program: &str) {

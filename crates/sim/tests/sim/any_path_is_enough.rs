@@ -8,7 +8,8 @@ use trellis_sim::network::Network;
 use trellis_sim::{Aftermath, Fault, Graph, Load, Plan, SeededRng, Topic, World};
 
 use crate::stage::{
-    Scene, WINDOW, crash, far_apart, never_resting, nodes, only_links, play, slow_disks, with_liars,
+    Scene, WINDOW, crash, far_apart, never_resting, nodes, only_links, play, side_by_side,
+    slow_disks, with_liars,
 };
 
 fn small() -> Graph {
@@ -178,14 +179,14 @@ fn a_node_starts_though_one_that_it_needs_is_three_links_away() {
 
 #[test]
 fn nodes_start_over_drawn_paths_where_every_node_is_needed() {
-    for seed in 0..24 {
+    side_by_side(0..24, |seed| {
         play(Plan::calm(seed, Graph::flat(7, 7)), |world| {
             world.leave_only_paths(nodes(0..7));
             world.restart(0..[1, 7][seed as usize % 2], Aftermath::Synced);
             let serves = |world: &World, at| world.replica(at).is_some_and(|it| it.is_serving());
             world.wait_for("their start", |it| (0..7).all(|at| serves(it, at)))
         });
-    }
+    });
 }
 
 /// The node at the end of the line misses the close of a ledger, and its neighbours never got the seals that it needs.

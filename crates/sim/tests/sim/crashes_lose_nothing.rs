@@ -1,6 +1,8 @@
 use trellis_sim::{Aftermath, Damage, Fault, Graph, Plan, RarePath, Topic, World};
 
-use crate::stage::{Scene, TWO_SEEDS, crash, never_resting, play, play_at_both_paces};
+use crate::stage::{
+    Scene, TWO_SEEDS, crash, never_resting, play, play_at_both_paces, side_by_side,
+};
 
 fn statements(world: &World) -> u64 {
     (0..world.machine_count())
@@ -126,7 +128,7 @@ fn a_validator_that_is_its_own_quorum_ends_its_turns_with_ledgers_back_to_back()
 
 #[test]
 fn a_leader_does_not_stand_by_a_proposal_whose_batch_was_torn_off() {
-    for seed in 0..600 {
+    side_by_side(0..600, |seed| {
         play(
             Plan {
                 payment_gap_ms: Some(100),
@@ -142,5 +144,5 @@ fn a_leader_does_not_stand_by_a_proposal_whose_batch_was_torn_off() {
                 world.heal()
             },
         );
-    }
+    });
 }

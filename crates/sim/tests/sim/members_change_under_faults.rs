@@ -4,7 +4,7 @@ use trellis_replica::{HistoryRequest, Message};
 use trellis_sim::{Aftermath, Broken, Fault, Plan, Topic, World};
 
 use crate::consortium::{Consortium, Edit, play_among, play_among_with};
-use crate::stage::{Scene, WINDOW, crash, never_resting};
+use crate::stage::{Scene, WINDOW, crash, never_resting, side_by_side};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Moment {
@@ -283,9 +283,9 @@ fn two_firms_that_need_each_other_both_come_back_after_one_has_a_new_key() {
 /// The firm stops its old key as soon as the first nodes have closed the change, and the others may still need that key's word.
 #[test]
 fn a_key_is_rotated_though_another_validator_loses_its_disk_while_the_change_is_undecided() {
-    for seed in 0..24 {
+    side_by_side(0..24, |seed| {
         play_among(seed, (4, 5), &[4], |it| {
             survives(it, Edit::Rotate(4), Moment::Undecided, Blow::EmptyDisk, 0)
         });
-    }
+    });
 }

@@ -7,7 +7,7 @@ use trellis_sim::liars::ask_for_everything;
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Graph, HUNG_MS, Plan, Promise, World};
 
-use crate::stage::{Scene, WINDOW, crash, name_of, overlapping, play, slow_disks};
+use crate::stage::{Scene, WINDOW, crash, name_of, overlapping, play, side_by_side, slow_disks};
 
 /// Every vote, seal and answer is checked against a power cut.
 fn plan(seed: u64) -> Plan {
@@ -61,7 +61,7 @@ fn the_oracle_notices_a_write_that_is_not_durable_in_the_log_the_journal_or_the_
 
 #[test]
 fn a_blackout_with_writes_in_flight_loses_nothing_and_gives_nobody_amnesia() {
-    for seed in 0..20 {
+    side_by_side(0..20, |seed| {
         let plan = overlapping(Plan::calm(seed, Graph::flat(3, 4)));
         play(plan, |world| {
             world.begin(slow_disks(0..4, 60, 1_000));
@@ -81,7 +81,7 @@ fn a_blackout_with_writes_in_flight_loses_nothing_and_gives_nobody_amnesia() {
             }
             world.heal()
         });
-    }
+    });
 }
 
 #[test]

@@ -5,6 +5,7 @@ use trellis_sim::{Aftermath, Fault, Graph, Plan, World};
 
 use crate::stage::{
     Scene, TWO_SEEDS, apart, crash, far_apart, never_resting, nodes, play, play_at_both_paces,
+    side_by_side,
 };
 
 #[test]
@@ -201,12 +202,12 @@ fn a_lane_reaches_a_leader_that_it_has_no_link_with_though_no_slot_is_overdue() 
 /// overdue, and fall so far behind that it missed its own turns.
 #[test]
 fn one_broken_link_among_three_firms_costs_nobody_its_turns() {
-    for seed in 0..16 {
+    side_by_side(0..16, |seed| {
         play(Plan::calm(seed, Graph::flat(2, 3)), |world| {
             world.begin(apart(1, [2], true));
             world.close_ledgers(50)?;
             (0..3).for_each(|machine| assert_eq!(world.status(machine).unwrap().passed_over, []));
             Ok(())
         });
-    }
+    });
 }

@@ -7,7 +7,7 @@ use trellis_sim::liars::Lie;
 use trellis_sim::network::Network;
 use trellis_sim::{Aftermath, Fault, Graph, Hardware, Load, Plan, World};
 
-use crate::stage::{Scene, TWO_SEEDS, apart, crash, far_apart, with_liars};
+use crate::stage::{Scene, TWO_SEEDS, apart, crash, far_apart, side_by_side, with_liars};
 
 const FIRMS: usize = 7;
 /// The first firm has three validators.
@@ -101,8 +101,8 @@ fn cast(seed: u64) -> ([usize; 2], Vec<usize>) {
 
 /// Clients pay at the five other firms for a minute, while the pair tell `lies` and `faults` last. Much depends on who happens
 /// to lead, so this goes through seeds until one breaks the promise.
-fn five_seconds_hold(lies: &[Lie], faults: impl Fn([usize; 2], &[usize]) -> Vec<Fault>) {
-    for seed in 0..60 {
+fn five_seconds_hold(lies: &[Lie], faults: impl Fn([usize; 2], &[usize]) -> Vec<Fault> + Sync) {
+    side_by_side(0..60, |seed| {
         let (pair, others) = cast(seed);
         let liars = pair.iter().zip(lies).map(|(at, lie)| (*at as u16, *lie));
         let mut world = world(seed, 1, &Vec::from_iter(liars));
@@ -116,7 +116,7 @@ fn five_seconds_hold(lies: &[Lie], faults: impl Fn([usize; 2], &[usize]) -> Vec<
         }
         load.run(&mut world, 60_000).unwrap();
         assert_all_were_prompt(seed, &mut world, load);
-    }
+    });
 }
 
 fn assert_all_were_prompt(seed: u64, world: &mut World, mut load: Load) {
@@ -162,7 +162,7 @@ fn payments_take_under_five_seconds_though_two_leaders_in_a_row_keep_their_propo
 /// These list a batch that they never supply, and so keep each round going for two steps.
 #[test]
 fn payments_take_under_five_seconds_though_two_leaders_in_a_row_withhold_a_batch() {
-    for seed in 0..2_000 {
+    side_by_side(0..2_000, |seed| {
         let (pair, others) = cast(seed);
         let mut world = world(seed, 2, &pair.map(|at| (at as u16, Lie::Withhold)));
         world.close_ledgers(1).unwrap();
@@ -179,7 +179,7 @@ fn payments_take_under_five_seconds_though_two_leaders_in_a_row_withhold_a_batch
             load.run(&mut world, MOST_MS).unwrap();
             assert_all_were_prompt(seed, &mut world, load);
         }
-    }
+    });
 }
 
 /// Two firms are down, and one of the five that are left silently loses all its links but one.

@@ -1,6 +1,8 @@
 //! What the scenarios share.
 
 use std::ops::Range;
+use std::panic::resume_unwind;
+use std::thread;
 
 use trellis_ledger::{Proposal, SlotId};
 use trellis_quorum::{NodeId, NodeSet};
@@ -13,6 +15,18 @@ use trellis_sim::{Aftermath, Broken, Conduct, Fault, Graph, Plan, World};
 
 /// For scenarios whose course depends on who leads, and on the order of messages.
 pub const TWO_SEEDS: [u64; 2] = [0, 1];
+
+/// Plays every case, on a few threads. It fails with the message of a case that failed.
+pub fn side_by_side<T: Send>(cases: impl IntoIterator<Item = T>, play: impl Fn(T) + Sync) {
+    const THREADS: usize = 4;
+    let left = parking_lot::Mutex::new(Vec::from_iter(cases).into_iter());
+    let work = || std::iter::from_fn(|| left.lock().next()).for_each(&play);
+    thread::scope(|scope| {
+        for thread in [(); THREADS].map(|()| scope.spawn(work)) {
+            thread.join().unwrap_or_else(|panic| resume_unwind(panic));
+        }
+    });
+}
 
 pub fn with_liars(seed: u64, graph: Graph, liars: &[(u16, Lie)]) -> Plan {
     let liars = liars
@@ -262,4 +276,19 @@ pub fn sent_by(readings: &Readings, machines: Range<usize>) -> u64 {
         .iter()
         .flat_map(|it| it.sent.values());
     flows.map(|flow| flow.messages).sum()
+}
+
+#[test]
+fn side_by_side_plays_each_case_once() {
+    let played = parking_lot::Mutex::new(Vec::new());
+    side_by_side(0..100, |case| played.lock().push(case));
+    let mut played = played.into_inner();
+    played.sort_unstable();
+    assert_eq!(played, Vec::from_iter(0..100));
+}
+
+#[test]
+#[should_panic(expected = "case 99")]
+fn side_by_side_fails_with_any_case() {
+    side_by_side(0..100, |case| assert!(case < 99, "case {case}"));
 }

@@ -9,7 +9,7 @@ use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Fault, Graph, Promise, Topic, World};
 
 use super::{LOST, SURVIVORS, WINDOWS, cut_off, install_proved, plan, propose, see_it_through};
-use crate::stage::{Scene, crash, play};
+use crate::stage::{Scene, crash, play, side_by_side};
 
 const YEAR_MS: u64 = 365 * 86_400_000;
 
@@ -23,7 +23,7 @@ fn a_survivor_that_lies_about_what_it_accepted_can_stall_a_restart_but_not_fork_
         Lie::FalseSeal,
         Lie::FalseWitness,
     ];
-    for (seed, lie) in (0..24).zip(lies.into_iter().cycle()) {
+    side_by_side((0..24).zip(lies.into_iter().cycle()), |(seed, lie)| {
         play(
             plan(seed, WINDOWS[seed as usize / 6 % 2], &[(0, lie)]),
             |world| {
@@ -42,7 +42,7 @@ fn a_survivor_that_lies_about_what_it_accepted_can_stall_a_restart_but_not_fork_
                 world.run_for(5_000)
             },
         );
-    }
+    });
 }
 
 /// What a survivor tells the others about each open slot.

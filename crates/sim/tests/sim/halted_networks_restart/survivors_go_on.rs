@@ -11,11 +11,11 @@ use super::{
     LOST, SURVIVORS, WINDOWS, cut_off, has_restarted, install_proved, names, plan, propose,
     see_it_through,
 };
-use crate::stage::{Scene, crash, play};
+use crate::stage::{Scene, crash, play, side_by_side};
 
 #[test]
 fn the_survivors_go_on_whenever_the_others_are_lost() {
-    for seed in 0..24 {
+    side_by_side(0..24, |seed| {
         play(plan(seed, WINDOWS[seed as usize % 2], &[]), |world| {
             world.run_for(seed * 7)?;
             world.begin(crash(LOST, Aftermath::Synced));
@@ -23,12 +23,12 @@ fn the_survivors_go_on_whenever_the_others_are_lost() {
             install_proved(world, SURVIVORS);
             see_it_through(world, SURVIVORS)
         });
-    }
+    });
 }
 
 #[test]
 fn the_gone_firms_return_from_a_partition_at_any_moment_and_confirm_nothing_that_conflicts() {
-    for seed in 0..24 {
+    side_by_side(0..24, |seed| {
         play(plan(seed, WINDOWS[seed as usize % 2], &[]), |world| {
             let cut = cut_off(world, LOST);
             world.run_for(3_000)?;
@@ -46,7 +46,7 @@ fn the_gone_firms_return_from_a_partition_at_any_moment_and_confirm_nothing_that
             }
             world.run_for(10_000)
         });
-    }
+    });
 }
 
 /// The lost firms close a ledger with the votes of three survivors, which never hear that it was decided. The other

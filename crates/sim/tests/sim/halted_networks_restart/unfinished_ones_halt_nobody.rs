@@ -8,7 +8,7 @@ use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Fault, FaultId, Topic, World};
 
 use super::{LOST, SURVIVORS, WINDOWS, install_proved, plan, propose, see_it_through};
-use crate::stage::{Scene, WINDOW, apart, crash, declare, offer, play, prepare};
+use crate::stage::{Scene, WINDOW, apart, crash, declare, offer, play, prepare, side_by_side};
 
 fn halt_and_plan(world: &mut World) -> Result<(FaultId, SignedEdit), Broken> {
     let lost = world.begin(crash(LOST, Aftermath::Synced));
@@ -195,10 +195,10 @@ fn a_survivor_that_gives_its_word_and_locks_the_others_on_a_plain_value_halts_no
 /// The three survivors that are left make a quorum with the four firms that return, but do not block them.
 #[test]
 fn survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left() {
-    for seed in 0..30 {
+    side_by_side(0..30, |seed| {
         let plan = plan(seed, WINDOWS[seed as usize % 2], &[(0, Lie::BadHistory)]);
         play(plan, |world| lock_on_a_plain_value(world, 3));
-    }
+    });
 }
 
 /// The liar completes the commit certificate once all but three of the others have gone, so only those three accept the value.

@@ -1,14 +1,10 @@
 //! A validator that has lost its votes asks for no override that it does not need.
 
-#[allow(dead_code)]
-#[path = "sim/stage.rs"]
-mod stage;
-
 use trellis_replica::{HistoryReply, Message, Stage};
 use trellis_sim::liars::Lie;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World};
 
-use stage::{Scene, WINDOW, apart, crash, nodes, play, with_liars};
+use crate::stage::{Scene, WINDOW, apart, crash, nodes, play, side_by_side, with_liars};
 
 const WIPED: usize = 0;
 
@@ -114,7 +110,7 @@ fn one_liars_false_headers_bring_on_no_override() {
 /// Of four firms that need three, one has amnesia and the liar claims a far height. A third node then starts.
 #[test]
 fn a_liars_false_height_keeps_no_node_from_serving_once_the_advice_is_followed() {
-    for seed in 0..16 {
+    side_by_side(0..16, |seed| {
         let mut plan = with_liars(seed, Graph::flat(3, 4), &[(3, Lie::FalseWitness)]);
         plan.charter.safety_margin = 1;
         play(plan, |world| {
@@ -132,5 +128,5 @@ fn a_liars_false_height_keeps_no_node_from_serving_once_the_advice_is_followed()
             }
             world.wait_for("their start", serve)
         });
-    }
+    });
 }

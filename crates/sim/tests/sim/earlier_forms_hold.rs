@@ -1,20 +1,16 @@
 //! Scenarios in the form that they had before they were loosened. `journal/fault-tests-changed.md` has the verdicts.
 
-#[allow(dead_code)]
-#[path = "sim/stage.rs"]
-mod stage;
-
 use trellis_ledger::snapshot::Schedule;
 use trellis_replica::Stage;
 use trellis_sim::liars::Lie;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, RarePath, World};
 
-use stage::{Scene, crash, play, spaced, with_liars};
+use crate::stage::{Scene, crash, play, side_by_side, spaced, with_liars};
 
 #[test]
 #[should_panic(expected = "it was not caught")] // Expected to fail: bug 1176.
 fn an_equivocating_leader_is_caught_at_the_first_chance() {
-    for seed in 0..48 {
+    side_by_side(0..48, |seed| {
         let plan = with_liars(seed, Graph::flat(3, 4), &[(0, Lie::Equivocate)]);
         play(plan, |world| {
             world.close_ledgers(20)?;
@@ -33,7 +29,7 @@ fn an_equivocating_leader_is_caught_at_the_first_chance() {
             );
             world.heal()
         });
-    }
+    });
 }
 
 #[test]

@@ -1,14 +1,10 @@
 //! Stalls that the journal lists as left, and the drawn runs that it lists as failed.
 
-#[allow(dead_code)]
-#[path = "sim/stage.rs"]
-mod stage;
-
 use trellis_ledger::trust::{Change, NamedQuorumSet};
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Graph, Plan, World, genesis_of};
 
-use stage::{Scene, WINDOW, crash, never_resting, play};
+use crate::stage::{Scene, WINDOW, crash, never_resting, play};
 
 fn firms(need: u32, numbers: impl IntoIterator<Item = usize>) -> NamedQuorumSet {
     NamedQuorumSet::of_firms(need, numbers.into_iter().map(|firm| format!("f{firm}")))

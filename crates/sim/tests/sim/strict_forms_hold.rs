@@ -1,9 +1,5 @@
 //! The first forms of scenarios that were loosened or deleted. Each has its first bound, and the shipped settings.
 
-#[allow(dead_code)]
-#[path = "sim/stage.rs"]
-mod stage;
-
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Batch, Output, PaymentBuilder, PublicKey};
 use trellis_replica::Message;
@@ -11,7 +7,7 @@ use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Fault, Graph, Plan, Topic, World};
 
-use stage::{Scene, WINDOW, name_of, nodes, play, with_liars};
+use crate::stage::{Scene, WINDOW, name_of, nodes, play, side_by_side, with_liars};
 
 const FIRMS: usize = 7;
 
@@ -76,7 +72,7 @@ fn no_honest_leader_is_passed_over_with(seed: u64) {
 /// Deleted in `de4462a8`. Each node gets a batch of its own from the first firm, which no other can fetch.
 #[test]
 fn a_batch_for_each_leader_alone_leaves_overlapping_slots_within_two_seconds() {
-    for seed in 0..100 {
+    side_by_side(0..100, |seed| {
         play(busy(seed, 100, &[]), |world| {
             world.close_ledgers(2 * WINDOW)?;
             let (machines, to) = ((0..FIRMS).collect(), Topic::Fetches);
@@ -96,13 +92,13 @@ fn a_batch_for_each_leader_alone_leaves_overlapping_slots_within_two_seconds() {
             );
             Ok(())
         });
-    }
+    });
 }
 
 /// The bound that holds where ledgers are spaced. `two_lying_leaders_leave_overlapping_slots_…` allows three seconds.
 #[test]
 fn two_lying_leaders_leave_overlapping_slots_within_two_seconds() {
-    for seed in 0..100 {
+    side_by_side(0..100, |seed| {
         for lie in [
             Lie::Equivocate,
             Lie::Withhold,
@@ -116,7 +112,7 @@ fn two_lying_leaders_leave_overlapping_slots_within_two_seconds() {
             let slowest_ms = times_ms.into_iter().max().filter(|ms| *ms >= 2_000);
             assert_eq!(slowest_ms, None, "too slow: {lie:?} with seed {seed}");
         }
-    }
+    });
 }
 
 /// `a_leader_that_lists_only_its_own_lane_costs_little_…` has links of 100 ms alone.

@@ -1,9 +1,5 @@
 //! After a change of the members or their keys, no firm waits for good for a node that cannot answer.
 
-#[allow(dead_code)]
-#[path = "sim/stage.rs"]
-mod stage;
-
 use std::sync::Arc;
 
 use trellis_ledger::snapshot::Schedule;
@@ -12,7 +8,7 @@ use trellis_replica::Stage;
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Graph, HUNG_MS, Plan, World};
 
-use stage::{Scene, WINDOW, crash, play, slow_disks};
+use crate::stage::{Scene, WINDOW, crash, play, slow_disks};
 
 const SNAPSHOTS: Schedule = Schedule {
     ledgers: 10,
