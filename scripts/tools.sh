@@ -1,42 +1,35 @@
 # What the steps of scripts/test share. Sourced, never run.
 # shellcheck shell=bash
+shopt -s extglob
 
 # The steps of one run share their locks through this folder. A script that runs by itself gets one of its own.
 if [[ -z ${TEST_RUN:-} ]]; then
   TEST_RUN=$(mktemp -d)
+  export TEST_RUN
   trap 'rm -rf "$TEST_RUN"' EXIT
 fi
 
 release_builds=${CARGO_TARGET_DIR:-$PWD/target}/release
-# Where `build` leaves the two programs. They are copies, since `cargo test` puts builds of its own in target/release.
+# Where `build` leaves the two programs. They are copies, so that another build cannot replace them under a test.
 export TRELLIS_BIN=${CARGO_TARGET_DIR:-$PWD/target}/under-test
 # Where Node and Go go if the machine's own are missing or too old. Nothing outside this folder is replaced.
 toolchains=${CARGO_TARGET_DIR:-$PWD/target}/toolchains
-failures_reporter=$PWD/tests/failures_reporter.js
+export FAILURES_REPORTER=$PWD/tests/failures_reporter.js
 
 # once NAME COMMAND...: runs the command, unless a step of this run has done so. A step that comes meanwhile waits for it.
 once() {
-  local mark=$TEST_RUN/$1.done
+  local name=$1 mark=$TEST_RUN/${1//\//-}.done
   shift
   (
     flock 9
-    if [[ -s $mark ]]; then exit; fi
+    case $(<"$mark") in
+    done) exit ;;
+    ?*) echo "$name has failed in the step $(<"$mark")" >&2 && exit 1 ;;
+    esac
+    echo "${STEP:-before}" >"$mark"
     "$@" 9>&-
     echo "done" >"$mark"
   ) 9>>"$mark"
-}
-
-# lane NAME: the rest of this step mostly waits for real processes, so it may run beside the steps of other lanes. Steps
-# that could choose the same ports must share a lane. Install tools before this line, and build after it.
-lane() {
-  if [[ -z ${IN_LANE:-} ]]; then return; fi
-  until [[ -e $TEST_RUN/lanes-are-open ]]; do
-    [[ -d $TEST_RUN ]] || exit 1
-    sleep 1
-  done
-  # Another process holds the lock until this one ends, so a server that a failed test leaves behind cannot inherit it.
-  read -r < <(flock "$TEST_RUN/$1.lane" sh -c "echo; exec tail --pid=$$ -f /dev/null >/dev/null")
-  date +%s >"$TEST_RUN/$STEP.began"
 }
 
 # need PROGRAM PACKAGE...: installs the Debian packages, unless the program is there already.
@@ -54,6 +47,32 @@ install_unless_present() {
   once apt-update "${as_root[@]}" apt-get update -qq
   flock "$TEST_RUN/apt.lock" "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
     apt-get install -y -qq --no-install-recommends "$@" >/dev/null
+}
+
+# The tests start servers of their own, from $POSTGRES_BIN or else from where Debian keeps the programs.
+# Other packages bring `pg_ctlcluster` and `psql`, so only the server's own program shows that it is there.
+need_postgres() {
+  local servers=(/usr/lib/postgresql/*/bin/postgres)
+  [[ -n ${POSTGRES_BIN:-} ]] || need "${servers[0]}" postgresql
+}
+
+need_chromium() {
+  need "${CHROMIUM:-chromium}" chromium
+  CHROMIUM=$(command -v "${CHROMIUM:-chromium}")
+  export CHROMIUM
+}
+
+# What the tests in tests/gateway run, and those that use their harness.
+need_for_gateways() {
+  need_node
+  need_chromium
+  need_postgres
+  need sqlite3 sqlite3
+  need curl curl
+  need openssl openssl
+  need faketime faketime
+  need /usr/sbin/pgbouncer pgbouncer
+  node_modules tests
 }
 
 # python_environment FOLDER PACKAGE: a virtual environment with that package from PyPI.
@@ -84,44 +103,106 @@ need_go() {
   PATH=$("$toolchains/go/bin/go" env GOROOT)/bin:$PATH
 }
 
-# node_modules FOLDER: installs the packages of that folder's lock file.
-node_modules() { once "modules-$1" npm ci --ignore-scripts --prefix "$1"; }
+# node_modules FOLDER: installs the packages of that folder's lock file. `npm ci` would delete them under the tests of another run.
+node_modules() { once "modules-$1" install_changed_modules "$1"; }
 
-# Builds sdk/dist. A second build would rewrite its files under the tests of other lanes.
+install_changed_modules() {
+  if cmp -s "$1"/{package-lock.json,node_modules/.installed}; then return; fi
+  npm ci --ignore-scripts --prefix "$1"
+  cp "$1"/{package-lock.json,node_modules/.installed}
+}
+
+# Builds sdk/dist.
 sdk_build() {
   node_modules sdk
   once sdk npm run --silent --prefix sdk build
 }
 
-# Builds trellis and trellis-lab into $TRELLIS_BIN.
+cargo_test() { cargo test --release --workspace --locked "$@"; }
+
+# Builds all of Rust's tests, and with them trellis and trellis-lab, which go to $TRELLIS_BIN.
 build() {
   need cc build-essential
-  once build cargo build --release --workspace --locked
-  once copy install -D -t "$TRELLIS_BIN" "$release_builds"/{trellis,trellis-lab}
+  once build compile
+  once copy install --compare -D -t "$TRELLIS_BIN" "$release_builds"/{trellis,trellis-lab}
 }
 
-# The packages of the step `core`, as a filter of jq's.
-export CORE_PACKAGES='test("^trellis-(ed25519|quorum|scp|ledger|books|tidy)$")'
-
-# integration_tests FILTER: cargo's options for the integration tests of the packages whose names pass a filter of jq's.
-# `--package` would choose other features than `--workspace` does, and so compile everything again.
-integration_tests() {
-  cargo metadata --locked --no-deps --format-version 1 |
-    jq -er ".packages[] | select(.name | $1) | .targets[] | select(.kind == [\"test\"] and .test) | \"--test=\" + .name"
+compile() {
+  cargo_test --no-run --lib --bins --test '*' --message-format json-render-diagnostics | jq -r --unbuffered '
+    select(.profile.test and .executable) | (.manifest_path | rtrimstr("/Cargo.toml")) as $folder |
+    [($folder | split("/") | last), if .target.kind == ["test"] then .target.name else .target.kind[0] end, $folder, .executable] | @tsv
+  ' >>"$TEST_RUN/binaries"
 }
+
+# The folders in crates/ that do no I/O, and those whose tests have a step to themselves. The step `rust` has all others.
+export CORE_CRATES='ed25519|quorum|scp|ledger|books|replica|tidy' CRATES_WITH_A_STEP='sim|store|cli|lab'
+
+# for_test_binaries CRATES FUNCTION: builds, and calls the function for each binary of tests as soon as that is there.
+# CRATES is a pattern for folders in crates/. The function runs in the crate's folder, as `cargo test` would. It gets the binary,
+# and a name for it, such as `node.lib` or `cli.as_a_user`.
+for_test_binaries() {
+  local crate target folder binary builder
+  touch "$TEST_RUN/binaries"
+  { echo $BASHPID; build >&2; } | {
+    read -r builder
+    tail -n +1 --follow --pid="$builder" --sleep-interval=0.2 "$TEST_RUN/binaries"
+  } | while IFS=$'\t' read -r crate target folder binary; do
+    if [[ $crate == @($1) ]]; then
+      cd "$folder"
+      CARGO_MANIFEST_DIR=$folder "$2" "$binary" "$crate.$target" </dev/null
+    fi
+  done
+}
+
+# job KIND NAME COMMAND...: puts the command in the run's queue, as STEP/NAME. CONTRIBUTING.md lists the kinds.
+# It will run in this folder, with this shell's functions and exported variables, and cannot count on reaching other machines.
+job() {
+  local kind=$1 name=$STEP/$2 script
+  shift 2
+  script=$(mktemp "$TEST_RUN/job.XXXXXXXX")
+  {
+    echo 'shopt -s extglob'
+    export -p
+    declare -f
+    # The runner names a folder for the job, and deletes that unless the job fails. So the tests may leave their own in it.
+    echo 'export TMPDIR=$1 KEEP=1'
+    printf 'cd %q\n' "$PWD"
+    printf '%q ' "$@"
+  } >"$script"
+  printf '%s\t%s\t%s\n' "$kind" "$name" "$script" >>"$TEST_RUN/jobs"
+}
+
+# tests_in BINARY OPTIONS...: the names of its tests, of those that the options choose.
+tests_in() { "$@" --list --format terse | sed -n 's/: test$//p'; }
+
+# job_for_each_test KIND BINARY NAME OPTIONS...
+job_for_each_test() {
+  local tests test
+  tests=$(tests_in "$2" "${@:4}")
+  for test in $tests; do job "$1" "$3/$test" "$2" --exact "$test"; done
+}
+
+# job_for_the_binary KIND BINARY NAME OPTIONS...
+job_for_the_binary() { job "$1" "$3" "$2" --test-threads 8 "${@:4}"; }
 
 # The line that puts a file of tests/gateway into the step `timed`.
 export NEEDS_A_CALM_DISK='^// Needs a calm disk: '
-# The test of the step `cli` that runs in `timed`. It counts a wallet's requests, and each second without a ledger adds one.
+# The test of crates/cli that runs in `timed`. It counts a wallet's requests, and each second without a ledger adds one.
 export COUNTS_REQUESTS=a_wallet_under_a_million_outputs_pays_in_a_few_requests_and_knows_its_balance
+# Those that run in `upgrade`.
+export UNDER_LOAD=under_load::
 
-# node_test ARGUMENTS...: Node's test runner. It also notes what each failing test said, for scripts/test to repeat at its end.
-# A file that has not ended after 20 minutes fails.
-node_test() {
-  local usual=tap
-  if [[ -t 1 ]]; then usual=spec; fi
-  node --test --test-timeout=1200000 --test-reporter=$usual --test-reporter-destination=stdout \
-    --test-reporter="$failures_reporter" --test-reporter-destination="$TEST_RUN/${STEP:-step}.failures" "$@"
+# job_for_each_file KIND FILE...: for files of JavaScript tests.
+job_for_each_file() {
+  local file
+  for file in "${@:2}"; do job "$1" "$(basename "$file" .test.js)" node_test "$file"; done
 }
 
-cargo_test() { cargo test --release --workspace --locked --no-fail-fast "$@"; }
+# node_test FILE: Node's test runner, in a job. It also notes what each failing test said. A file that has not ended after 20 minutes fails.
+node_test() {
+  node --test --test-timeout=1200000 --test-reporter=tap --test-reporter-destination=stdout \
+    --test-reporter="$FAILURES_REPORTER" --test-reporter-destination="$TMPDIR/failures" "$@"
+}
+
+# A step that picks tests by their names must not pass because they were renamed.
+require_a_job() { grep -q $'\t'"$STEP/.*$1" "$TEST_RUN/jobs" || { echo "there is no test called $1" >&2 && exit 1; }; }

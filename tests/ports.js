@@ -1,4 +1,4 @@
-// Blocks of ports for tests that run side by side, in one process or in many. CONTRIBUTING.md says which tests have which range.
+// Blocks of ports for tests that run side by side, in one process or in many. Under scripts/test, each file has all ports to itself.
 
 import { once } from "node:events";
 import { readFileSync } from "node:fs";

@@ -22,6 +22,7 @@ var (
 	out   = flag.String("out", "../out/outside-check", "each run makes a folder in this one")
 	jobs  = flag.Int("jobs", 4, "how many trials run at once")
 	timed = flag.Bool("timed", false, "also run the trials that are long, or that need a machine with processors to spare")
+	list  = flag.Bool("list", false, "print the names of the trials that would run, and run none")
 )
 
 type entry struct {
@@ -105,6 +106,12 @@ func main() {
 	})
 	if flag.NArg() > 0 && len(chosen) != flag.NArg() || *jobs < 1 {
 		log.Fatal("PROMISES.md has the names of the trials")
+	}
+	if *list {
+		for _, e := range chosen {
+			fmt.Println(e.name)
+		}
+		return
 	}
 	*bin = value(filepath.Abs(*bin))
 	must(os.MkdirAll(*out, 0o755))

@@ -1,17 +1,11 @@
-# Every Rust test but those of the step `core`, and of `cli` and `lab`, which start real processes.
+# The tests of every crate that no other step has, and the examples in all crates' comments.
 need softhsm2-util softhsm2
-need jq jq
-build
-tests=$(integration_tests ". != \"trellis-cli\" and . != \"trellis-lab\" and ($CORE_PACKAGES | not)")
-# Everything is compiled here, the examples too, so that the compiler takes no cores from the nodes of a later step.
-cargo_test --no-run
-status=0
-# This test keeps one core busy for five minutes, so it runs beside the others and not among them.
-long=a_restart_during_a_long_merge_goes_on_from_where_the_indexes_were
-cargo_test --lib -- $long >"$TEST_RUN/long.out" 2>&1 &
-cargo_test --lib --bins $tests -- --skip $long || status=1
-wait $! || status=1
-grep -v '^$' "$TEST_RUN/long.out"
-grep -q "$long ... ok" "$TEST_RUN/long.out" || status=1
-cargo_test --doc || status=1
-exit $status
+declare_jobs() {
+  case $2 in
+  # They time whole nodes on the real disk.
+  node.*) job_for_the_binary lab "$@" ;;
+  *) job_for_the_binary shared "$@" ;;
+  esac
+}
+for_test_binaries "!($CORE_CRATES|$CRATES_WITH_A_STEP)" declare_jobs
+job pure comments cargo_test --doc --no-fail-fast

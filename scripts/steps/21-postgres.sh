@@ -1,5 +1,9 @@
-# The Rust tests that need a PostgreSQL server. pg_virtualenv starts one for them alone.
-need pg_ctlcluster postgresql
-export -f cargo_test
-pg_virtualenv -t bash -c 'cargo_test --lib -- --ignored on_postgres::' | tee "$TEST_RUN/postgres.out"
-grep -q 'on_postgres::.* ok' "$TEST_RUN/postgres.out"
+# The Rust tests that need a PostgreSQL server, in any crate. pg_virtualenv starts one for each binary.
+POSTGRES_BIN='' need_postgres
+declare_jobs() {
+  local tests
+  tests=$(tests_in "$1" --ignored on_postgres::)
+  if [[ -n $tests ]]; then job shared "$2" pg_virtualenv -t "$1" --test-threads 8 --ignored on_postgres::; fi
+}
+for_test_binaries '*' declare_jobs
+require_a_job ''

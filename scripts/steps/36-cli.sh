@@ -1,6 +1,6 @@
 need softhsm2-util softhsm2
-need jq jq
-lane cli
-build
-tests=$(integration_tests '. == "trellis-cli"')
-cargo_test $tests -- --skip "$COUNTS_REQUESTS"
+declare_jobs() {
+  # The step `archive` has that one.
+  if [[ $2 != cli.archive_on_s3 ]]; then job_for_the_binary shared "$@" --skip "$COUNTS_REQUESTS" --skip "$UNDER_LOAD"; fi
+}
+for_test_binaries cli declare_jobs

@@ -1,7 +1,12 @@
-need jq jq
-[[ -n ${POSTGRES_BIN:-} ]] || need pg_ctlcluster postgresql
-# Each test runs a network of up to 15 nodes, and strikes it by the clock. Eighteen at once fill 32 cores and their disk, and
-# a payment then takes seconds before any fault. So this step has no lane, and gives each network eight cores.
-build
-tests=$(integration_tests '. == "trellis-lab"')
-cargo_test $tests -- --test-threads $((($(nproc) + 7) / 8))
+# Each test runs a network of up to 15 nodes, and strikes it by the clock.
+need_postgres
+declare_jobs() {
+  case $2 in
+  lab.decoders_take_any_bytes) job_for_the_binary pure "$@" ;;
+  # The first two start no network, and the tests of the third share their runs.
+  lab.lib | lab.bin) job_for_the_binary lab "$@" ;;
+  lab.trust_edits_under_load) job lab "$2" "$1" --test-threads 1 ;;
+  *) job_for_each_test lab "$@" ;;
+  esac
+}
+for_test_binaries lab declare_jobs

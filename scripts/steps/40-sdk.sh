@@ -1,7 +1,6 @@
 need_node
-need "${CHROMIUM:-chromium}" chromium
+need_chromium
 sdk_build
-lane devnet
 build
 cd sdk
-npm run test:built
+job shared tests npm run test:built

@@ -12,10 +12,9 @@ git ls-files -z --cached --others --exclude-standard | tar -c --null --ignore-fa
 
 commands=$(sed -n '/^```sh/,/^```/{/^```/!p}' docs/start/installing.md)
 echo '{ "type": "module" }' >"$INSTALLED/package.json"
-# This compiles everything anew, so it takes only the processor time that the steps before the lanes leave over.
-(cd "$INSTALLED" && REPOSITORY=file://$TEST_RUN/repository CARGO_INSTALL_ROOT=$INSTALLED CARGO_TERM_QUIET=true CARGO_BUILD_JOBS=8 \
-  env -u CARGO_TARGET_DIR nice -n 19 bash -euc "$commands")
+# This compiles the program as it is shipped. The other steps run a build with the features that the tests turn on.
+(cd "$INSTALLED" && REPOSITORY=file://$TEST_RUN/repository CARGO_INSTALL_ROOT=$INSTALLED CARGO_TERM_QUIET=true \
+  env -u CARGO_TARGET_DIR bash -euc "$commands")
 
-lane devnet
 cd tests
-TRELLIS_BIN=$INSTALLED/bin node_test installed.test.js
+TRELLIS_BIN=$INSTALLED/bin job_for_each_file shared installed.test.js

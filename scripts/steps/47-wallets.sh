@@ -1,7 +1,6 @@
 need_node
 node_modules tests
 sdk_build
-lane devnet
 build
 cd tests
-node_test --test-concurrency=$(($(nproc) > 4 ? 4 : 1)) wallets/*.test.js
+job_for_each_file shared wallets/*.test.js

@@ -1,9 +1,5 @@
-need_node
-need sqlite3 sqlite3
-need openssl openssl
-node_modules tests
+need_for_gateways
 sdk_build
-lane operating
 build
 cd tests
-node_test --test-concurrency=$(($(nproc) > 4 ? 3 : 1)) operating/*.test.js
+job_for_each_file shared operating/*.test.js

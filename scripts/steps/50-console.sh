@@ -1,7 +1,6 @@
 need_node
-need "${CHROMIUM:-chromium}" chromium
+need_chromium
 node_modules tests
-lane devnet
 build
 cd tests
-CHROMIUM=$(command -v "${CHROMIUM:-chromium}") node_test console.test.js
+job_for_each_file shared console.test.js

@@ -1,11 +1,9 @@
 need prometheus prometheus
 need systemd-analyze systemd
-need python3 python3
 need docker-compose docker-compose
-[[ -n ${POSTGRES_BIN:-} ]] || need pg_ctlcluster postgresql
+need_postgres
 need_node
 node_modules tests
-lane devnet
 build
 
 promtool check config --syntax-only deploy/prometheus.yml
@@ -21,5 +19,6 @@ for unit in trellis.service trellis-gateway.service; do
   systemd-analyze security --offline=true --threshold=20 "$scratch/$unit" | tail -1
 done
 
-python3 scripts/scrape_devnet.py "$scratch"
-node_test tests/compose.test.js
+scrape() { python3 scripts/scrape_devnet.py "$TMPDIR"; }
+job shared scrape scrape
+job_for_each_file shared tests/compose.test.js

@@ -5,6 +5,6 @@ export S3_SERVER=$toolchains/s3/versitygw
 # An address of this run's own, below the ports that the system hands out.
 export AWS_ENDPOINT=http://127.$(($$ / 256 % 256)).$(($$ % 256)).1:10990 AWS_ALLOW_HTTP=true AWS_REGION=us-east-1
 export AWS_ACCESS_KEY_ID=trellis AWS_SECRET_ACCESS_KEY=only-for-this-test
-lane cli
-build
-cargo_test --test archive_on_s3
+declare_jobs() { if [[ $2 == cli.archive_on_s3 ]]; then job_for_the_binary shared "$@"; fi; }
+for_test_binaries cli declare_jobs
+require_a_job archive_on_s3

@@ -2,9 +2,7 @@
 need_node
 need cc build-essential
 need openssl openssl
-need pg_ctlcluster postgresql
-need python3 python3
+need_postgres
 sdk_build
-lane cli
 build
-node_test tests/open-bugs/open_bugs.test.js
+job_for_each_file shared tests/open-bugs/open_bugs.test.js

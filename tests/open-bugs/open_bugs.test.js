@@ -11,7 +11,6 @@ import { knownBug } from "../known_bugs.js";
 
 const HERE = import.meta.dirname;
 const [AT_ONCE, PORTS_PER_SCRIPT, TIMEOUT_MS] = [3, 100, 900_000];
-// No other tests choose ports from here to 8,799.
 const FIRST_PORT = Number(process.env.OPEN_BUGS_PORT ?? 8_200);
 // Twice as many blocks as are in use, so that each rests between two scripts.
 const blocks = Array.from({ length: 2 * AT_ONCE }, (_, block) => FIRST_PORT + block * PORTS_PER_SCRIPT);

@@ -1,0 +1,1 @@
+python3 -B scripts/runner/tests.py
