@@ -1,0 +1,197 @@
+//! What things cost in virtual time, in which a ledger takes about 0.7 s.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use trellis_books::records::{Answer, Reason};
+use trellis_engine::Limits;
+
+use crate::chain::{CONSENSUS_MS, CUSTOMERS, LEDGER_GAP_MS};
+use crate::client::{Client, is_paid};
+use crate::clock::Clock;
+use crate::world::World;
+
+/// The pace of appends, the network, and a few exchanges.
+const ONE_LEDGER_MS: u64 = 100 + CONSENSUS_MS + 50 + LEDGER_GAP_MS + 50;
+
+fn calm(seed: u64, twins: usize) -> World {
+    World::new(Clock::new(seed), &vec![5; twins], Limits::default())
+}
+
+fn given_up(world: &World) -> u64 {
+    let counts = world
+        .twins
+        .iter()
+        .map(|it| it.running().borrow().as_ref().unwrap().given_up);
+    counts.sum()
+}
+
+/// Sends one of a dollar every `gap_ms` for 3 s, from the client that `choose` picks. Returns the longest wait.
+fn longest_wait(world: &mut World, gap_ms: u64, choose: impl Fn(&World, u64) -> Client) -> u64 {
+    let longest = Rc::new(RefCell::new(0));
+    for number in 0..3_000 / gap_ms {
+        let (client, longest) = (choose(world, number), longest.clone());
+        let [payer, payee] = [0, 1].map(|it| CUSTOMERS[(number as usize + it) % CUSTOMERS.len()]);
+        world.clients.spawn(async move {
+            let (clock, began_ms) = (client.clock.clone(), client.clock.ms());
+            let key = format!("at {began_ms}");
+            assert!(is_paid(&client.pay(key, payer, Some(payee), 1).await));
+            longest.replace_with(|it| (clock.ms() - began_ms).max(*it));
+        });
+        world.pass_ms(gap_ms);
+    }
+    world.run_until("the orders do not end", |it| it.clients.len() == 0);
+    longest.take()
+}
+
+#[test]
+fn twins_never_beat_each_others_appends_however_the_load_is_split() {
+    for (seed, one_in) in (0..12).zip([2, 100].into_iter().cycle()) {
+        let mut world = calm(seed, 2);
+        let before = given_up(&world);
+        let split = |world: &World, number| world.client_of(usize::from(number % one_in == 0));
+        let longest_ms = longest_wait(&mut world, 2, split);
+        assert!(longest_ms <= ONE_LEDGER_MS, "{longest_ms} ms");
+        assert_eq!(given_up(&world), before);
+    }
+}
+
+#[test]
+fn a_twin_that_commits_all_the_time_does_not_keep_out_one_that_is_far_from_the_database() {
+    let mut world = calm(2, 2);
+    world.database.server.borrow_mut().delay_ms = 5..15;
+    for _ in 0..20 {
+        let busy = world.client_of(0);
+        world.clients.spawn(async move {
+            loop {
+                busy.clone().keep(None).await;
+            }
+        });
+        world.pass_ms(3);
+    }
+    for number in 0..10 {
+        let began_ms = world.clock.ms();
+        world.finish(
+            world
+                .client_of(1)
+                .pay(format!("{number}"), "ann", Some("bea"), 1),
+        );
+        let waited_ms = world.clock.ms() - began_ms;
+        assert!(waited_ms <= ONE_LEDGER_MS + 250, "{waited_ms} ms");
+    }
+}
+
+#[test]
+fn a_refusal_takes_one_ledger() {
+    let mut world = calm(3, 1);
+    let began_ms = world.clock.ms();
+    let answer = world.finish(
+        world
+            .client()
+            .pay("too much".into(), "ann", Some("bea"), 1_001),
+    );
+    assert!(matches!(answer, Answer::Refused(it) if it.reason == Reason::InsufficientFunds));
+    assert!(world.clock.ms() - began_ms <= ONE_LEDGER_MS);
+}
+
+#[test]
+fn an_order_whose_money_comes_with_its_refusal_is_paid_without_being_sent_again() {
+    let mut world = calm(4, 1);
+    let client = world.client();
+    client.deposit(&["ann"], 500);
+    world.pass_ms(100);
+    let tickets = |it: &World| {
+        it.twins[0]
+            .running()
+            .borrow()
+            .as_ref()
+            .unwrap()
+            .tickets
+            .len()
+    };
+    let before = tickets(&world);
+    assert!(is_paid(&world.finish(client.pay(
+        "in time".into(),
+        "ann",
+        Some("bea"),
+        1_400
+    ))));
+    assert_eq!(tickets(&world), before + 1);
+}
+
+#[test]
+fn a_frozen_twin_holds_up_no_order() {
+    for seed in 0..20 {
+        let mut world = calm(seed, 2);
+        for number in 0..world.clock.draw(20..40) {
+            let paying = world
+                .client_of(1)
+                .pay(format!("{number}"), "hana", Some("gus"), 1);
+            world.background.spawn(async { drop(paying.await) });
+            world.pass_ms(7);
+        }
+        world.twins[1].paused_until_ms.set(u64::MAX);
+        let longest_ms = longest_wait(&mut world, 10, |it, _| it.client_of(0));
+        assert!(
+            longest_ms <= ONE_LEDGER_MS + 100,
+            "seed {seed}: {longest_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn the_survivor_sends_the_append_and_the_offer_of_a_twin_that_died_as_it_committed() {
+    let mut world = calm(5, 2);
+    world.pass_ms(4_000);
+    let began_ms = world.clock.ms();
+    let paying = world.client_of(0).pay("remittance".into(), "ann", None, 10);
+    world.clients.spawn(async { drop(paying.await) });
+    world.run_until("no append is committed", |it| {
+        !it.database.server.borrow().tables.flights.is_empty()
+    });
+    world.twins[0].kill(u64::MAX);
+    let answer = world.finish(world.client_of(1).pay("remittance".into(), "ann", None, 10));
+    let waited_ms = world.clock.ms() - began_ms;
+    assert!(
+        is_paid(&answer) && waited_ms <= 600 + ONE_LEDGER_MS,
+        "{waited_ms} ms"
+    );
+}
+
+#[test]
+fn the_append_of_a_twin_that_has_no_node_is_sent_by_the_other() {
+    let mut world = calm(6, 2);
+    world.twins[0].machine.cut_until_ms.set(u64::MAX);
+    let paying = world
+        .client_of(0)
+        .pay("cut off".into(), "ann", Some("bea"), 10);
+    world.clients.spawn(async { drop(paying.await) });
+    world.pass_ms(200);
+    let began_ms = world.clock.ms();
+    assert!(is_paid(&world.finish(world.client_of(1).pay(
+        "cut off".into(),
+        "ann",
+        Some("bea"),
+        10
+    ))));
+    assert!(world.clock.ms() - began_ms <= 1_500 + ONE_LEDGER_MS);
+}
+
+#[test]
+fn an_idle_gateway_makes_ten_statements_a_second_and_writes_no_page() {
+    let mut world = calm(7, 1);
+    world.pass_ms(5_000);
+    let counts = |it: &World| {
+        let server = it.database.server.borrow();
+        (server.statements, server.tables.pages.len())
+    };
+    let before = counts(&world);
+    world.pass_ms(10_000);
+    let after = counts(&world);
+    // The driver also fills SQL's tables about once a second.
+    assert!(
+        after.0 - before.0 <= 120 && after.1 == before.1,
+        "{before:?} {after:?}"
+    );
+    assert!(world.database.server.borrow().tables.flights.is_empty());
+}

@@ -1,0 +1,40 @@
+# One owner for the books, and a private log
+
+**The problem.** At `c65f484a` a remittance made 75 to 105 round trips to a database in series, and every order passed one mutex. The largest firm spent 1,300 µs of processor time on an order, and
+tuning stopped near 10,000 orders a second ([the table](where-the-time-goes.md)). No seeded test could run the gateway's loops, which read the clock on 212 lines.
+
+The design that answers this has one thread that owns the books, a private log with one commit for each turn, an embedded store, and SQL's tables filled behind. It was argued on paper.
+This entry has what changed when it was built and simulated, as the crates `pages`, `engine` and `page-store`. **The gateway does not use them yet.**
+
+## What differs from the design on paper
+
+| On paper | Built | Why |
+| --- | --- | --- |
+| A turn is one statement, the promise another, reads a third, and each twin polls for pages | **One kind of statement, the exchange,** and one under way at a time | A ledger is promised before it is posted, and its appends were committed before it closed. So the promise's own reply brings every append that the ledger can hold. With separate statements, a twin that posts first takes its twin's append for a rival's, and gives up all its own |
+| A page is named by its hash, and an append names the newest page | A page has a **random name** and a keyed hash. Each append names **its own turn's page** | A hash is known only after deciding, so either the append names the page before, or the page holds the details of requests that were not recorded. Now a refused offer and a repeated order write nothing |
+| Pages have positions, and a gateway that finds the database behind puts back the rest | Each copy has its **tips,** and equal tips mean equal pages. Otherwise both are walked down from the tips | Positions are used again after a failover. A first draft with a hash for each position needed a durable list of what was being put back, and on paper it still missed a page if the database went back twice. The walk keeps no state, so it can be killed anywhere |
+| Keys carry their customer's count of erasures | They carry the **close time** at which their first item was read | The books have no such count, and their rows are pinned. A restart of the network uses ledgers' numbers again, but not their times |
+| An erasure destroys keys when it is posted | It is also **written into a page** | A restored database has the keys again, and a store that is past the erasure never posts it again. Putting pages back now destroys them |
+| A restored database gets back the appends in flight | It does not | They end within a ledger. The worst that happens is that one round of appends is decided again |
+| Memory puts `promise` back after a restore | That too, but **any new incarnation of the database takes a witness** | The twin that made the lost promise may be dead. So after a failover, reads wait one ledger, and fail if the network is stalled as well |
+| After an unknown outcome, read the newest page | The turn counts as lost. If its page then comes, its appends are taken over like a dead twin's | One path in place of two |
+| Twins share how many appends they have seen, to tell a rival | Each works out the ledger's own conflict rule from the names in the appends | Nothing to share, and nothing that a restore can make wrong |
+| SQL's tables are filled behind | Only in the incarnation of the last exchange | Else a failover loses an erasure's page, the tables move past its ledger, and a folder that is loaded from them keeps the keys for good |
+
+One hole was in no design. A twin that is ahead destroys the key of a contact that a ledger has replaced. At a twin that lags, the profile still names that contact, so its number seems to be **nobody's,** and an
+order to it would be refused for good. A fetch of phone numbers therefore waits until the books have the ledger of the folder's last ending. Without that rule, 8 of 160 seeds give a wrong holder.
+
+## The simulator
+
+It runs the engine and the log as shipped, with the real ledger and the real rules of the books, in virtual time. A run has one to three twins and 25 s of faults: kills, power cuts, pauses, hung disks, old and empty folders,
+a database that is slow, down, restored or failed over, statements that commit after their caller has given up, stalls, and nodes that lag. Two runs in three have tiny limits, so that rows are evicted all the time.
+Where only the database or only folders go back, no detail may be lost. A seed takes about 0.2 s of one core.
+
+It found two bugs in its first hour:
+
+- **A gateway never became ready** (2 of the first 24 seeds). Its witness was given up as beaten, and the writer went on waiting for it.
+- **An erasure destroyed details that came after it** (1 of 400). They were read at one twin and kept at another that lagged, under a key from before the erasure. A key is now shared only within what the writer has posted.
+
+`scripts/remove_engine_rules.py` takes each rule out in turn. Two rules were missed by 160 random seeds and all scenarios, and got scenarios of their own: forgetting numbers while one is being read, and doubting a number
+from the very ledger whose contact has no key.
+
