@@ -132,7 +132,7 @@ impl Reviewer {
                         .await)
                         .is_ok()
             }
-            _ if self.awaits_details(&review).await => false,
+            _ if !self.has_lost_details(&review).await.unwrap_or(false) => false,
             _ => self
                 .orders
                 .hold_for_a_person(&review.id, LOST_SENDER.into())
@@ -144,13 +144,14 @@ impl Reviewer {
         (work, is_done)
     }
 
-    /// Whether the sender's firm may yet give back what a restore has lost.
-    async fn awaits_details(&self, review: &Review) -> bool {
+    /// Whether it still lacks what a restore has lost, and the sender's firm is no longer expected to give that back.
+    async fn has_lost_details(&self, review: &Review) -> Reply<bool> {
         let transfer = review.proposal.subject["ledger_payment"]
             .as_str()
             .and_then(|it| it.parse().ok());
-        let awaited = self.books.being_recalled(Vec::from_iter(transfer)).await;
-        !awaited.is_ok_and(|it| it.is_empty())
+        let awaited = self.books.being_recalled(Vec::from_iter(transfer)).await?;
+        // Details that have come since `review` was read are not awaited either, so it is read again after that question.
+        Ok(awaited.is_empty() && !is_whole(&self.books.review(&review.id).await?))
     }
 
     /// Sends the request of a payment that was held, just as its back end could. If a restore has lost the request, this ends
