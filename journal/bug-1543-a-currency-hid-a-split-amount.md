@@ -1,4 +1,4 @@
-# Bug 1543: a currency or a sign hid an amount that a comma had split (partly open)
+# Bug 1543: a currency or a sign hid an amount that a comma had split
 
 **Who found it.** An independent test of clients' requests. It is what was left of [bug 1460](bug-1460-half-an-amount-passed-for-a-note.md).
 
@@ -8,6 +8,9 @@
 
 **The fix.** It also knows signs, the code in any case, and up to four letters that have a currency's symbol or begin as the code does, such as `KSh` for KES.
 
-**What is left.** Any other word is read as the beginning of a note, such as `KSh 1` in a payout of USD. Doubting those would refuse `week 1,900.00` and `r1,200.00`, which ordinary files have. Such a row pays less than was meant, to the right payee.
+**What that left.** Any other word was read as the beginning of a note, so `Rs 1,200.00` still paid 200.00. Guessing by a word's shape also refused plain notes ([bug 1641](bug-1641-a-plain-note-is-taken-for-an-amount.md)).
 
-**The test.** "any spelling of its currency" in `tests/gateway/payout_files.test.js`, which failed before. The last test there shows what is left, and is expected to fail.
+**The second fix** is a list, in `payouts/currencies.rs`: Unicode's currency symbols, ISO 4217's codes, and about ninety local abbreviations and names. The word next to the digits counts, so `salary Rs 1,200.00` is caught too. An amount such as `050.00` is doubted after any text.
+Doubting every word was not taken, since ordinary files have `week 1,900.00`. So `pay 1,200.00` still reads as the note `pay 1` and 200.00, as does a currency's name that the list lacks.
+
+**The test** is "beside the name of any currency" in `tests/gateway/payout_files.test.js`, which failed before.

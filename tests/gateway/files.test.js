@@ -55,6 +55,13 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
       }
     });
 
+    test("takes an id that a spreadsheet might have made up once the books have it", async () => {
+      for (const id of ["Total", "7.0"]) await firm.addCustomer(id);
+      await load("id,name,accepts_remittances\nTotal,Total Kenya,Y\n7.0,Seven,N\n7.5,Nan,\n12e45,,\n");
+      const customers = await Promise.all(["Total", "7.0", "7.5"].map((id) => firm.call("GET", `/v1/customers/${id}`)));
+      assert.deepEqual(customers.map(({ name, accepts_remittances }) => `${name} ${accepts_remittances}`), ["Total Kenya true", "Seven false", "Nan true"]);
+    });
+
     test("that is refused names the line and the cause, and changes nothing", async () => {
       await load("id,phone\nowner,+12025550120\n");
       const many = Array.from({ length: 6_000 }, (_, number) => `x${number},\n`).join("");
@@ -73,6 +80,11 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
         ["Our customers\n\nid,name\nx1,Ana\n", /line 1: no column is called id/],
         ["id,phone,name\nx1,+1202555", /line 2: it has fewer cells/],
         ["id,name\nx1,Ana\nid,name\n", /line 3: it names the columns again/],
+        ["id,name\nx1,Ana\n1042.0,Ben\n", /line 3: 1042.0 may be a number that was saved in another form/],
+        ["id\nx1\n1.04E15\n", /line 3: 1.04E15 may be a number/],
+        ["id,name\nx1,Ana\nTOTALS,1\n", /line 3: TOTALS may begin a row of totals/],
+        ["id,name\nx1,Ana\nNULL,Ben\n", /line 3: NULL may stand for an id/],
+        ["id,name\nx1,Null\nx2,#N/A\n", /line 3: #N\/A may stand for a name/],
         ["id,accepts_remittances\nx1,maybe\n", /line 2: accepts_remittances is "maybe"/],
         [Buffer.from("id,name\nx1,López\n", "latin1"), /line 2: it is not UTF-8/],
         ["", /it is empty/],
@@ -100,7 +112,7 @@ test("a list of ids finds the money of a customer whom the books lack, or is ref
     const [{ customer, ledger }] = (await reconcile(content)).differences;
     assert.deepEqual([customer, ledger], ["c-1", "50.00"]);
   }
-  for (const [content, cause] of [["c-1\n", /no column is called id/], ["", /empty/], ["id\n", /lists no customer/], ["id\nc 1\n", /line 2/], ['id,name\nc-0,"Ana\nc-1,Bea\n', /line 2: a quote/]]) {
+  for (const [content, cause] of [["c-1\n", /no column is called id/], ["", /empty/], ["id\n", /lists no customer/], ["id\nc 1\n", /line 2/], ["id\n1042.0\n", /line 2: 1042.0 may be a number/], ['id,name\nc-0,"Ana\nc-1,Bea\n', /line 2: a quote/]]) {
     await refuses(reconcile(content), cause);
   }
 });

@@ -1,9 +1,10 @@
 // A payout's file is paid as its writer meant it. One that can be read in two ways is refused with its line, and pays nothing.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { connect } from "node:net";
 import { after, before, test } from "node:test";
 
-import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { sendCsv, untilItIs } from "./payouts.js";
 import { Site, sqliteFile, startNetwork } from "./processes.js";
@@ -30,6 +31,8 @@ for (const [what, csv, cause] of [
   ["a comma in an amount whose currency ends its line", "to,amount,note\nana,1,200.00 USD\nben,1,200.-\ncy,12,50 $\n", /^line 2: .* Also bad: line 3, 4$/],
   ["a comma in an amount that makes up for a missing note", "to,note,amount\nana,1,200.00\nben,12,50\ncy,$1,200\nana,USD 1,200.00\n", /^line 2: 1,200.00 may be one amount.* Also bad: line 3, 4, 5$/],
   ["such an amount after a sign or any spelling of its currency", "to,note,amount\nana,US$1,200.00\nben,usd 1,200.00\ncy,-1,200.00\nana,USh. 1,200\n", /^line 2: US\$1,200.00 may be one amount.* Also bad: line 3, 4, 5$/],
+  ["a row of totals", "to,amount\nana,10\nben,20.50\nTOTAL:,30.50\n", /^line 4: TOTAL: may be a payee or a row of totals/],
+  ["curly quotes around a comma", "to,amount,note,reference\nana,10,“Rent, Jan”\n", /^line 2: curly quotes/],
   ["a comma in a note before an empty cell", "to,amount,note,reference\nana,5.00,May,r1\nben,5.00,May, June,\n", /^line 3: it has 5 cells and line 2 has 4/],
   ["ditto marks in the last column", 'to,amount,note\nana,10,January\nben,20,"\ncy,30,"\n', /^line 3: .* ditto mark/],
   ["ditto marks in the first column", 'note;to;amount\r\nJanuary;ana;10\r\n";ben;20\r\n";cy;30\r\n', /^line 3: .* ditto mark/],
@@ -66,8 +69,27 @@ test("a key that has ordered a payout gives it for a doubtful file with the same
   assert.equal((await order("to;amount\nana;1.200\n", "kept")).id, id);
 });
 
-knownBug(1543, test)("an amount that a comma splits after the name of any currency is refused", { timeout: 120_000 }, async () => {
-  assert.equal((await order("to,note,amount\nana,Rs 1,200.00\n")).code, "bad_request");
+test("an amount that a comma splits is refused beside the name of any currency", async () => {
+  const starts = ["Rs 1", "Rs.1", "rupees 1", "KSh 1", "Shs 12", "KES 1", "eur 1", "R1", "N 1", "RM1", "₦1", "€ 1", "руб 1", "(Rs 1", "salary Rs 1", "Jan 2027 INR 1"];
+  const ends = ["1,200/=", "1,200/-", "1,200 Rs", "1,200KES", "1,200 bonus", "1,200.00 rent", "12,50€", "12,50 euros", "12,5"];
+  const split = [...starts.map((it) => `${it},200.00`), "week 1,050.00", "Rs 12,50", "€1.200,50"];
+  for (const csv of [...split.map((it) => `to,note,amount\nana,${it}\n`), ...ends.map((it) => `to,amount,note\nana,${it}\n`)]) {
+    const { amount, message } = await order(csv);
+    assert.match(message ?? `${csv} orders ${amount}`, /^line 2: .* may be one amount/);
+  }
+});
+
+test("a note that begins with a digit needs no quotes after an amount", async () => {
+  const notes = ["13th month salary", "1st instalment", "01/2027", "50% advance", "100% bonus", "2 weeks", "1.5 days", "15.01.2027", "01-2027", "001/2027", "3 x rent"];
+  for (const [each, end] of [[1500, ""], [900, ""], [900, ","]]) {
+    const { amount, message } = await order(["to,amount,note", ...notes.map((note) => `ana,${each},${note}${end}`)].join("\r\n"));
+    assert.equal(amount, `${each * notes.length}.00`, message);
+  }
+});
+
+test("a customer who is called Total is paid", async () => {
+  await firm.addCustomer("Total");
+  assert.equal((await order("to,amount\nana,10\nTotal,25\n")).amount, "35.00");
 });
 
 const PLAIN_NOTES = [["Unit 4", "200.00"], ["UK 1", "300.00"], ["+254700000001", "50"], ["INV–12", "500.00"]];
@@ -77,7 +99,19 @@ test("a note that resembles the start of an amount is paid if it has quotes", { 
   assert.equal((await order(withNotes((note) => `"${note}"`))).amount, "1050.00");
 });
 
-knownBug(1641, test)("a note such as `Unit 4` needs no quotes before an amount", { timeout: 120_000 }, async () => {
+test("a note such as `Unit 4` needs no quotes before an amount", { timeout: 120_000 }, async () => {
   const { amount, message } = await order(withNotes((note) => note));
   assert.equal(amount, "1050.00", message);
+});
+
+test("uploads that state no length, and stall, hold up no other payout", { timeout: 90_000 }, async (t) => {
+  const head = ["POST /v1/payouts?from=acme&asset=USD HTTP/1.1", "Host: localhost", `Authorization: Bearer ${firm.token}`, "Idempotency-Key: stalled", "Content-Type: text/csv", "Transfer-Encoding: chunked", "Expect: 100-continue"];
+  const stalled = Array.from({ length: 3 }, () => connect(firm.gateways[0].port, "127.0.0.1").setEncoding("utf8"));
+  t.after(() => stalled.forEach((socket) => socket.destroy()));
+  // The gateway asks for a body once it has room for that. While the first two take all, the third is not asked.
+  for (const socket of stalled) socket.write(`${head.join("\r\n")}\r\n\r\n`);
+  for (const [reply] of await Promise.all(stalled.map((socket) => once(socket, "data")))) assert.match(reply, /^HTTP\/1.1 100 /);
+  const answers = Promise.all(stalled.map((socket) => (socket.write("a\r\nto,amount\n\r\n"), once(socket, "data"))));
+  assert.equal((await sendCsv(firm, "from=acme&asset=USD", "to,amount\nben,5\n", { timeoutMs: 60_000 })).body.amount, "5.00");
+  for (const [reply] of await answers) assert.match(reply, /^HTTP\/1.1 503 /);
 });

@@ -99,6 +99,10 @@ impl Operator {
         Ok(adopted.map_err(late)??)
     }
 
+    pub async fn has_customer(&self, id: &str) -> Reply<bool> {
+        Ok(self.engine.books.customer(id).await?.is_some())
+    }
+
     pub async fn phone_owners(&self, phones: Vec<&String>) -> Reply<HashMap<String, String>> {
         self.engine.books.phone_owners(phones).await
     }

@@ -234,17 +234,30 @@ fn next_row(reader: &mut Reader, separator: char) -> Result<Option<Row>, SheetEr
             false if record.iter().all(|cell| trimmed(cell).is_empty()) => continue,
             false => {
                 let written = &text[start.byte() as usize..reader.position().byte() as usize];
-                let has_ditto = record.iter().any(|it| follows_ditto_mark(it, separator));
                 return Ok(Some(Row {
                     line,
                     cells: record.iter().map(|cell| trimmed(cell).to_owned()).collect(),
-                    doubt: has_ditto.then(|| "a quote stands alone in a cell, and makes the next line a part of it; write the text in place of a ditto mark".into()),
+                    doubt: doubt_quotes(&record, separator).map(String::from),
                     written: String::from_utf8_lossy(written).into(),
                     width: record.len(),
                 }));
             }
         };
         return Err(SheetError::Line(line, why.into()));
+    }
+}
+
+fn doubt_quotes(record: &csv::StringRecord, separator: char) -> Option<&'static str> {
+    let is_open = |cell: &str| trimmed(cell).starts_with('“') && !cell.contains('”');
+    let mut after_opening = record.iter().skip_while(|it| !is_open(it));
+    if record.iter().any(|it| follows_ditto_mark(it, separator)) {
+        Some(
+            "a quote stands alone in a cell, and makes the next line a part of it; write the text in place of a ditto mark",
+        )
+    } else if after_opening.any(|it| trimmed(it).ends_with('”')) {
+        Some("curly quotes do not keep a text with the separator in one cell; write straight ones")
+    } else {
+        None
     }
 }
 
@@ -260,6 +273,68 @@ fn follows_ditto_mark(cell: &str, separator: char) -> bool {
 fn column_name(cell: &str) -> String {
     let words = cell.replace('-', " ").to_lowercase();
     Vec::from_iter(words.split_whitespace()).join("_")
+}
+
+/// Whether it may label a row of sums.
+pub fn is_word_for_total(cell: &str) -> bool {
+    const WORDS: [&str; 13] = [
+        "total",
+        "totals",
+        "subtotal",
+        "grandtotal",
+        "sum",
+        "count",
+        "totale",
+        "totaux",
+        "totaal",
+        "summe",
+        "gesamt",
+        "suma",
+        "jumla",
+    ];
+    let word = || {
+        cell.chars()
+            .filter(|it| !" _-.:".contains(*it))
+            .map(|it| it.to_ascii_lowercase())
+    };
+    WORDS.iter().any(|it| word().eq(it.chars()))
+}
+
+/// Whether it is what a database, a script or a formula writes where it has no value. Null and Nan are names of people.
+pub fn is_placeholder(cell: &str) -> bool {
+    const WORDS: [&str; 18] = [
+        "NULL",
+        "null",
+        "(null)",
+        "\\N",
+        "None",
+        "NaN",
+        "nan",
+        "NA",
+        "N/A",
+        "n/a",
+        "<NA>",
+        "undefined",
+        "#N/A",
+        "#REF!",
+        "#VALUE!",
+        "#NAME?",
+        "#DIV/0!",
+        "#ERROR!",
+    ];
+    WORDS.contains(&cell)
+}
+
+/// Whether it is a whole number that a program has saved as a fraction, such as `1042.0` or `1.04E15`.
+pub fn is_reformatted_number(cell: &str) -> bool {
+    let is_number = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
+    let Some((_, fraction)) = cell.split_once('.').filter(|(whole, _)| is_number(whole)) else {
+        return false;
+    };
+    match fraction.split_once(['e', 'E']) {
+        Some((digits, exponent)) => is_number(digits) && is_number(exponent),
+        None => is_number(fraction) && fraction.bytes().all(|it| it == b'0'),
+    }
 }
 
 /// For a cell of a report. A spreadsheet would run text that begins like a formula, and one that splits lines at semicolons

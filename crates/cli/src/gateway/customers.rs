@@ -8,7 +8,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use trellis_gateway::config::Config;
 use trellis_gateway::phone_prefix::without_trunk_zero;
-use trellis_gateway::sheet::{Row, Sheet};
+use trellis_gateway::sheet::{
+    Row, Sheet, is_placeholder, is_reformatted_number, is_word_for_total,
+};
 use trellis_gateway::typed::phone_number;
 use trellis_gateway::{CustomerDetails, Operator, check_id};
 
@@ -16,6 +18,8 @@ const COLUMNS: [&str; 4] = ["id", "phone", "name", "accepts_remittances"];
 const CUSTOMERS_IN_A_PART: usize = 2_000;
 /// So that the wait for a ledger, a second between regions, leaves the database something to do.
 const PARTS_AT_ONCE: usize = 10;
+const REFORMATTED: &str =
+    "may be a number that was saved in another form; format the column as text";
 
 struct Listed {
     line: usize,
@@ -27,6 +31,9 @@ pub async fn import(config: &Config, file: &Path, sweep: bool, user: &str) -> Re
     let refused = || format!("nothing was imported from {}", file.display());
     let customers = read_customers(file).with_context(refused)?;
     let operator = Operator::start(config).await?;
+    check_new_ids(&operator, &customers)
+        .await
+        .with_context(refused)?;
     for part in customers.chunks(CUSTOMERS_IN_A_PART) {
         check_phones_are_free(&operator, part)
             .await
@@ -98,6 +105,11 @@ pub fn read_ids(file: &Path) -> Result<Vec<String>> {
         for row in sheet {
             let Row { line, cells, .. } = row?;
             check_id(&cells[place]).with_context(|| format!("line {line}"))?;
+            ensure!(
+                !is_reformatted_number(&cells[place]),
+                "line {line}: {} {REFORMATTED}",
+                cells[place]
+            );
             ids.insert(cells[place].clone());
         }
         ensure!(!ids.is_empty(), "it lists no customer");
@@ -125,6 +137,23 @@ fn read_customers(file: &Path) -> Result<Vec<Listed>> {
     Ok(customers)
 }
 
+/// What a spreadsheet may have made up is an id only if the books have it already.
+async fn check_new_ids(operator: &Operator, customers: &[Listed]) -> Result<()> {
+    for Listed { line, id, .. } in customers {
+        let doubt = match id {
+            _ if is_reformatted_number(id) => REFORMATTED,
+            _ if is_word_for_total(id) => "may begin a row of totals; take that out",
+            _ if is_placeholder(id) => "may stand for an id that is missing; fill that in",
+            _ => continue,
+        };
+        ensure!(
+            operator.has_customer(id).await?,
+            "line {line}: {id} {doubt}. If it is a customer's id, first create that one through the API"
+        );
+    }
+    Ok(())
+}
+
 async fn check_phones_are_free(operator: &Operator, customers: &[Listed]) -> Result<()> {
     let phones = customers.iter().filter_map(Listed::phone);
     let owners = operator.phone_owners(phones.collect()).await?;
@@ -142,14 +171,18 @@ impl Listed {
     /// An empty cell leaves that detail as it is.
     fn read(line: usize, [id, phone, name, accepts]: [&str; 4]) -> Result<Listed> {
         check_id(id)?;
+        ensure!(
+            !is_placeholder(name),
+            "{name} may stand for a name that is missing; leave the cell empty"
+        );
         let stated = |text: String| (!text.is_empty()).then_some(Some(text));
         let details = CustomerDetails {
             phone: stated(phone_number(phone).unwrap_or(phone.into())),
             name: stated(name.into()),
             accepts_remittances: match &*accepts.to_lowercase() {
                 "" => None,
-                "true" | "yes" | "1" => Some(true),
-                "false" | "no" | "0" => Some(false),
+                "true" | "yes" | "y" | "1" => Some(true),
+                "false" | "no" | "n" | "0" => Some(false),
                 _ => bail!("accepts_remittances is {accepts:?}; write true or false"),
             },
         };

@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::{Body, HttpBody, to_bytes};
+use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, Request};
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::http::{HeaderMap, Uri, Version};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use tokio::time::timeout;
 use trellis_books::records::{PauseCause, PayoutAction};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
@@ -24,10 +23,9 @@ use crate::ivms101::Person;
 use crate::model::{
     Payout, PayoutItem, PayoutPage, PayoutRowPage, PayoutStatus, PayoutTerms, RowStatus,
 };
-use crate::payouts::{Format, MAX_REQUEST_BYTES};
+use crate::payouts::Format;
 
 pub const PATH: &str = "/v1/payouts";
-const UPLOAD_TIME: Duration = Duration::from_secs(120);
 const MAX_WAIT_MS: u64 = 60_000;
 
 pub fn routes() -> Routes {
@@ -103,21 +101,7 @@ pub async fn create_payout(
 ) -> Reply<Payout> {
     caller.needs(Scope::Pay)?;
     let format = format_of(&headers, &uri, terms)?;
-    let too_long = || {
-        ErrorCode::BadRequest
-            .because("a payout's request has at most 256 MiB; split it into several")
-    };
-    let bytes = body.size_hint().upper().unwrap_or(MAX_REQUEST_BYTES as u64);
-    if bytes > MAX_REQUEST_BYTES as u64 {
-        return Err(too_long());
-    }
-    let upload = async {
-        let room = api.payouts.room.acquire_many(bytes as u32).await;
-        (room, to_bytes(body, MAX_REQUEST_BYTES).await)
-    };
-    let late = |_| ErrorCode::TryLater.because("the request's body took too long to arrive");
-    let (_room, body) = timeout(UPLOAD_TIME, upload).await.map_err(late)?;
-    let body = body.map_err(|_| too_long())?;
+    let (_room, body) = api.payouts.uploads.receive(body).await?;
     api.payouts
         .order(&caller.token, &key, format, body)
         .await

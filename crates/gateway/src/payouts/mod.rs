@@ -14,6 +14,7 @@
 //! | `window` | Says how many rows may be under way without delaying other payments |
 //! | `results` | Lists the rows with what became of them |
 
+mod currencies;
 mod customers;
 mod delays;
 mod doubts;
@@ -28,17 +29,18 @@ mod results;
 mod row;
 mod runner;
 mod steering;
+mod uploads;
 mod window;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 use trellis_books::Id;
 use trellis_books::rows::{Payout, PayoutStatus};
 
 pub use self::request::Format;
+use self::uploads::Uploads;
 use crate::books::Books;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::intake::Intake;
@@ -47,16 +49,13 @@ use crate::orders::Orders;
 use crate::policy::InForce;
 use crate::remittances::Remittances;
 
-pub const MAX_REQUEST_BYTES: usize = 256 << 20;
-
 pub struct Payouts {
     books: Arc<Books>,
     intake: Intake,
     orders: Arc<Orders>,
     remittances: Arc<Remittances>,
     policy: InForce,
-    /// A permit for each byte of the requests that may be in memory at once.
-    pub room: Semaphore,
+    pub uploads: Uploads,
 }
 
 impl Payouts {
@@ -67,14 +66,13 @@ impl Payouts {
         remittances: Arc<Remittances>,
         policy: InForce,
     ) -> Arc<Payouts> {
-        let room = Semaphore::new(2 * MAX_REQUEST_BYTES);
         Arc::new(Payouts {
             books,
             intake,
             orders,
             remittances,
             policy,
-            room,
+            uploads: Uploads::default(),
         })
     }
 

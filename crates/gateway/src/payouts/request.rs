@@ -15,7 +15,7 @@ use crate::config::without_byte_order_mark;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::http::MAX_BODY_BYTES;
 use crate::model::{PayoutItem, PayoutTerms};
-use crate::sheet::{Row, Sheet, SheetError};
+use crate::sheet::{Row, Sheet, SheetError, is_word_for_total};
 
 const COLUMNS: [&str; 8] = [
     "to",
@@ -126,7 +126,7 @@ impl<'a> Reading<'a> {
     }
 
     fn note_doubt(&mut self, sheet: &Sheet, row: &Row, places: [Option<usize>; 8]) {
-        let [_, amount, _, payee_asset, min_received, ..] = places;
+        let [to, amount, _, payee_asset, min_received, ..] = places;
         let (assets, [payee_asset]) = (self.payouts.books.assets(), row.cells_at([payee_asset]));
         let of_amount = |place: Option<usize>, code| {
             let decimals = assets.decimals(assets.id(code).ok()?);
@@ -134,10 +134,19 @@ impl<'a> Reading<'a> {
         };
         let doubt = of_amount(amount, &self.file.terms.asset)
             .or_else(|| of_amount(min_received, payee_asset))
+            .or_else(|| self.doubt_total(row.cells_at([to, amount])))
             .or_else(|| row.doubt.clone());
         if self.doubts.len() < MOST_FAULTS {
             self.doubts.extend(doubt.map(|it| (row.line, bad(it))));
         }
+    }
+
+    /// A customer may be called Total, but would hardly get just the sum of the rows above.
+    fn doubt_total(&self, [to, amount]: [&str; 2]) -> Option<String> {
+        let (assets, file) = (self.payouts.books.assets(), &self.file);
+        let is_sum =
+            || (assets.parse(amount, &file.terms.asset)).is_ok_and(|it| it.units == file.total);
+        (is_word_for_total(to) && is_sum()).then(|| format!("{to} may be a payee or a row of totals; take the row out, or if it is a payee, put it first"))
     }
 
     /// Returns whether it is worth reading on.
