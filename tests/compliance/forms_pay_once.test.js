@@ -16,7 +16,7 @@ before(async () => {
   east = new Firm(site, network, "east", sqliteFile(site, "east"), { remittances: 'reserve_customer = "reserve"' });
   const [off, on] = await Promise.all([launchBrowser(site), launchBrowser(site, { hasCache: true }), north.setUp([east]), east.setUp([north])]);
   browsers = { off, on };
-  await Promise.all([north.addCustomer("float", { name: "North" }, { USD: "100000" }), east.addCustomer("reserve", { name: "East" })]);
+  await Promise.all([north.addCustomer("float", { name: "North" }, { USD: "100000" }), east.addCustomer("reserve", { name: "East" }, { USD: "1" })]);
 });
 after(() => site?.close());
 

@@ -92,11 +92,13 @@ describe("treasury orders", { concurrency: true }, () => {
   });
 
   test("a funding that the reserve cannot pay waits, and is completed once it can", async () => {
+    await issuer.addCustomer("reserve", {}, { KES: "1" });
     const order = await place("funding", await newCustomer(), { asset: "KES" });
     const theirs = await heard(order);
     await act(issuer, theirs, "complete", "B");
     await issuer.receiver.expect("treasury_order.awaiting_issuer", (it) => it.id === theirs.id && it.problem === "insufficient_funds");
-    await issuer.addCustomer("reserve", {}, { KES: "100" });
+    await issuer.deposit(issuer.customers.get("reserve"), "100", "KES");
+    await eventually("the reserve is filled", async () => (await issuer.balances("reserve")).KES === "101.00");
     await act(issuer, theirs, "complete", "B");
     await told(firm, "completed", order);
   });

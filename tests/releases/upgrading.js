@@ -15,10 +15,13 @@ function likeOld(answer, old) {
   return Object.fromEntries(Object.keys(old).map((name) => [name, name === "as_of" ? old[name] : likeOld(answer[name], old[name])]));
 }
 
+/** Earlier releases gave this reason even for a review that screening had answered (bug 1813). A webhook whose body they stored keeps it. */
+const withTrueReason = (_, value) => (value?.reason === "The screening service has not answered." && value.state !== "screening" ? { ...value, reason: "It had to be screened." } : value);
+
 /** Unpacks a release into the site's folder, and points its configurations there. */
 export async function unpack(release, folder) {
   await run("tar", ["--extract", "--no-same-owner", "--file", savedFile(release), "--directory", folder]);
-  const saved = JSON.parse(await readFile(join(folder, "saved.json")));
+  const saved = JSON.parse(await readFile(join(folder, "saved.json")), withTrueReason);
   for (const name of (await readdir(folder, { recursive: true })).filter((name) => name.endsWith(".toml"))) {
     await writeFile(join(folder, name), (await readFile(join(folder, name), "utf8")).replaceAll(saved.folder, folder));
   }
@@ -70,7 +73,7 @@ export async function start(firm) {
 
 export async function awaitUndelivered(firm, saved) {
   for (const event of saved.firms[firm.name].undelivered) {
-    const isIt = ({ type, timestamp, data }) => type === event.type && timestamp === event.timestamp && JSON.stringify(data) === JSON.stringify(event.data);
+    const isIt = ({ type, timestamp, data }) => type === event.type && timestamp === event.timestamp && JSON.stringify(data, withTrueReason) === JSON.stringify(event.data);
     await eventually(`${event.type} arrives`, () => [...firm.receiver.events.values()].some(isIt));
   }
 }

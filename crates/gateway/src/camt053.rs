@@ -162,10 +162,11 @@ impl Writer<'_> {
                     Prtry { Cd { (serde_json::json!(entry.kind).as_str().unwrap_or_default()) } }
                 }
                 NtryDtls { TxDtls {
+                    // Importers label a line with `AddtlTxInf` if it has one. An id has room for 35 characters.
+                    @if let Some(payment) = &entry.payment { Refs { TxId { (payment.trim_start_matches("pay_")) } } }
                     @if let Some(party) = party { RltdPties { @if is_credit { Dbtr { (party) } } @else { Cdtr { (party) } } } }
                     @if let Some(agent) = agent { RltdAgts { @if is_credit { DbtrAgt { (agent) } } @else { CdtrAgt { (agent) } } } }
                     @if !notes.is_empty() { RmtInf { @for note in notes { Ustrd { (note) } } } }
-                    @if let Some(payment) = &entry.payment { AddtlTxInf { (payment) } }
                 } }
                 AddtlNtryInf { (entry.ledger_payment) }
             }

@@ -16,8 +16,8 @@ use crate::config::Scope;
 use crate::error::ApiError;
 use crate::http::InBody;
 use crate::model::{
-    CaptureRequest, EndRequest, Hold, IntentKind, NewHold, NewRequestToPay, Payment, QrPayment,
-    RefundRequest, RequestToPay, ScannedRequest,
+    CaptureRequest, EndRequest, Hold, IncomingPayment, IntentKind, NewHold, NewRequestToPay,
+    Payment, QrPayment, RefundRequest, RequestToPay, ScannedRequest,
 };
 
 pub fn routes() -> Routes {
@@ -32,6 +32,7 @@ pub fn routes() -> Routes {
         .routes(routes!(capture_hold))
         .routes(routes!(void_hold))
         .routes(routes!(list_incoming))
+        .routes(routes!(get_incoming))
         .routes(routes!(refund_incoming))
         .routes(routes!(list_refusals))
 }
@@ -248,6 +249,22 @@ pub async fn list_incoming(
     Ok(Json(
         api.books.search_incoming(&filter, cursor, limit).await?,
     ))
+}
+
+/// A payment that a customer has received
+///
+/// Scope: `read`.
+#[utoipa::path(get, path = "/v1/incoming/{id}", tag = "payments",
+    params(("id" = String, Path, description = "The id of a payment within the firm, or a remittance's reference")),
+    responses((status = 200, description = "The payment", body = IncomingPayment)))]
+pub async fn get_incoming(
+    api: Shared,
+    caller: Caller,
+    InPath(id): InPath<String>,
+) -> Reply<IncomingPayment> {
+    caller.needs(Scope::Read)?;
+    let found = api.books.find_in_the_present(|| api.books.incoming(&id));
+    found.await.map(Json)
 }
 
 /// Return all or part of a payment that a customer has received

@@ -1,7 +1,7 @@
 //! Listing and searching the payments that customers have received.
 
 use serde::{Deserialize, Serialize};
-use trellis_books::records::{Claim, Purpose};
+use trellis_books::records::{Answer, Claim, Purpose, Status};
 use trellis_books::rows::Incoming;
 use trellis_books::{Id, Money, Tables, Text};
 use utoipa::{IntoParams, ToSchema};
@@ -37,7 +37,7 @@ pub const REMARKS: [&str; 4] = ["reference", "purpose", "note", "reason"];
 pub struct IncomingFilter {
     /// The payee's id or phone number.
     pub customer: Option<String>,
-    /// The whole of it, as text.
+    /// The whole of it, as text, or the payment's `id`.
     pub reference: Option<String>,
     /// The sender's firm. This alone has no index, so on large books give a customer or days too.
     pub firm: Option<String>,
@@ -84,10 +84,10 @@ impl Books {
                 let remarked = filter
                     .reads_remarks
                     .then(|| self.with_remark(&mut conditions, reference));
-                format!(
-                    "({WITH_REFERENCE} {}) AS found",
-                    remarked.unwrap_or_default()
-                )
+                let named = self.with_id(&mut conditions, reference).await?;
+                let more = [remarked, named.map(|it| format!("UNION {it}"))];
+                let more = more.map(Option::unwrap_or_default).join(" ");
+                format!("({WITH_REFERENCE} {more}) AS found")
             }
             None => "posted_entries".into(),
         };
@@ -128,6 +128,64 @@ impl Books {
         Ok(IncomingPage { payments, next })
     }
 
+    pub async fn incoming(&self, id: &str) -> Reply<IncomingPayment> {
+        let unknown =
+            || ErrorCode::NotFound.because("no customer has received a payment with that id");
+        let mut conditions = Conditions::default();
+        let named = self
+            .with_id(&mut conditions, id)
+            .await?
+            .ok_or_else(unknown)?;
+        let (sql, params) =
+            conditions.select(&format!("({named}) AS found"), CREDITS, "ledger DESC", 1);
+        self.only_entry(&sql, params).await?.ok_or_else(unknown)
+    }
+
+    /// A query for the entry of the incoming payment with that `id`, if there is one.
+    async fn with_id(&self, conditions: &mut Conditions, id: &str) -> Reply<Option<String>> {
+        let (order, remittance) = (read_id("pay_", id), read_id("", id));
+        let found = self.look(move |rows| {
+            if let Some(reference) = remittance {
+                return Some((
+                    rows.tables
+                        .received
+                        .get(&reference)?
+                        .credit
+                        .customer
+                        .clone(),
+                    None,
+                ));
+            }
+            let Answer::Order(paid, progress) = &rows.tables.answers.get(&order?)?.answer else {
+                return None;
+            };
+            let Status::Confirmed { ledger } = progress.status else {
+                return None;
+            };
+            Some((
+                paid.payee()?.clone(),
+                Some((ledger, progress.ledger_payment)),
+            ))
+        });
+        let Some((payee, posted)) = found.await? else {
+            return Ok(None);
+        };
+        let hex = order.or(remittance).unwrap_or_default().to_string();
+        let [payee, id] = [payee.as_str(), &hex].map(|it| conditions.bind(it));
+        let which = match posted {
+            None => format!("firm IS NOT NULL AND reference = {id}"),
+            // From before the upgrade to an account, the payee's entry has only its id on the ledger.
+            Some((ledger, on_ledger)) => format!(
+                "ledger = {} AND (payment = {id} OR payment IS NULL AND ledger_payment = {})",
+                conditions.bind(ledger),
+                conditions.bind(on_ledger.to_string().as_str())
+            ),
+        };
+        Ok(Some(format!(
+            "SELECT * FROM posted_entries WHERE customer = {payee} AND {which}"
+        )))
+    }
+
     /// The remittances that have `text` as one of their [`REMARKS`], as a further part of a query.
     fn with_remark(&self, conditions: &mut Conditions, text: &str) -> String {
         let find = if self.database.is_postgres() {
@@ -152,13 +210,17 @@ impl Books {
         let mut params = vec![customer.into()];
         params.extend(parse_cursor(cursor).ok_or_else(unknown)?.map(Param::from));
         let sql = "SELECT * FROM posted_entries WHERE customer = $1 AND ledger = $2 AND place = $3 AND asset = $4";
+        self.only_entry(sql, params).await?.ok_or_else(unknown)
+    }
+
+    async fn only_entry(&self, sql: &str, params: Vec<Param>) -> Reply<Option<IncomingPayment>> {
         let mut session = self.database.read().await?;
         let rows: Vec<EntryRow> = session.query(sql, params).await?;
         let entries = self
             .show_entries(&mut session, &rows, Described::Received)
             .await?;
         drop(session);
-        self.with_refunds(entries).await?.pop().ok_or_else(unknown)
+        Ok(self.with_refunds(entries).await?.pop())
     }
 
     /// Adds each entry's reference as text, and how much of it has been refunded and can be.

@@ -20,6 +20,7 @@ use crate::model::{
 };
 
 pub const UNSCREENED: &str = "The screening service has not answered.";
+const SCREENED: &str = "It had to be screened.";
 pub const BLOCKED: &str = "The customer was blocked when it arrived.";
 pub const FOUND_AGAIN: &str =
     "The books may have been restored, so it may have been held or refused before.";
@@ -184,7 +185,8 @@ fn show_review(id: String, row: &records::Review, proposal: Proposal, texts: &Te
                     ..
                 },
             ) => BLOCKED.into(),
-            (None, _) => UNSCREENED.into(),
+            (None, _) if state == ReviewState::Screening => UNSCREENED.into(),
+            (None, _) => SCREENED.into(),
         },
         found_again: row.reason.is_some_and(|it| text(it) == FOUND_AGAIN),
         proposal,

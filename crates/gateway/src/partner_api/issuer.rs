@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use trellis_books::records::{TreasuryKind, TreasuryOrder, TreasuryState};
 use trellis_books::{Id, Text};
+use trellis_ledger::AssetId;
 
 use crate::books::{Books, as_banks_print, issuers_order_id, redemption_id};
 use crate::clock::now_ms;
@@ -16,6 +17,7 @@ use crate::partners::{TreasuryNotice, TreasuryReport};
 /// Further orders of that partner's wait at their firm.
 const OPEN_PER_PARTNER: usize = 100;
 const FUNDINGS_PER_REFERENCE: u8 = 16;
+const USED_REFERENCE: &str = "that bank reference has been used";
 
 pub struct Issuer {
     pub(super) books: Arc<Books>,
@@ -49,6 +51,16 @@ impl Issuer {
         })
     }
 
+    /// Why it takes no order in `asset`. The ledger names only the keys that issue an asset, and no firm, so its reserve must show that.
+    pub(super) async fn objection_to(&self, asset: AssetId) -> Reply<Option<String>> {
+        let row = (self.reserve()?.clone(), asset);
+        let has_held = (self.books).look(move |rows| rows.tables.balances.get(&row).is_some());
+        Ok((!has_held.await?).then(|| {
+            let code = self.books.assets().code(asset);
+            format!("it does not issue {code}: its reserve has never held any")
+        }))
+    }
+
     /// Records the order, unless it is known.
     ///
     /// One transfer must not be paid for twice. So a redemption's id follows from its remittance, and a funding's from its bank
@@ -68,13 +80,17 @@ impl Issuer {
                 if let Some(answer) = alike.iter().find_map(|it| answer_beside(it, notice)) {
                     return answer;
                 }
+                let money = self.books.with_assets(|it| it.check(notice.money)).await?;
+                if let Some(note) = self.objection_to(money.asset).await? {
+                    return Ok(rejection(&note));
+                }
             }
             let order = self.find_or_take_in(id, firm, notice).await?;
             if let Some(answer) = answer_beside(&order, notice) {
                 return answer;
             }
         }
-        Ok(used_reference())
+        Ok(rejection(USED_REFERENCE))
     }
 
     async fn find_or_take_in(
@@ -102,11 +118,7 @@ impl Issuer {
         }
         let (kind, link) = (notice.kind.into(), Id(notice.link));
         let money = match kind {
-            TreasuryKind::Funding => self
-                .books
-                .with_assets(|it| it.check(notice.money))
-                .await?
-                .into(),
+            TreasuryKind::Funding => notice.money.into(),
             TreasuryKind::Redemption => self.redeemed(firm, notice).await?,
         };
         Ok(TreasuryOrder {
@@ -134,7 +146,7 @@ fn answer_beside(order: &TreasuryOrder, notice: &TreasuryNotice) -> Option<Reply
     Some(match order.state {
         _ if order.link == Some(Id(notice.link)) => Ok(report_on(order)),
         Rejected | Cancelled | Expired => return None,
-        Completed | Failed => Ok(used_reference()),
+        Completed | Failed => Ok(rejection(USED_REFERENCE)),
         Placed | Paying { .. } | AwaitingIssuer => {
             Err(ErrorCode::TryLater.because("another order with that bank reference is open"))
         }
@@ -148,9 +160,9 @@ fn report_on(order: &TreasuryOrder) -> TreasuryReport {
     }
 }
 
-fn used_reference() -> TreasuryReport {
+fn rejection(note: &str) -> TreasuryReport {
     TreasuryReport {
         status: TreasuryStatus::Rejected,
-        note: Some("that bank reference has been used".into()),
+        note: Some(note.into()),
     }
 }

@@ -34,6 +34,9 @@ impl Issuer {
         let bank_reference = redemption.and_then(|it| it.get(BANK_REFERENCE));
         match (bank_reference, self.could_be_redeemed(credit)) {
             (Some(bank_reference), true) => {
+                if let Some(why) = self.objection_to(credit.money.asset).await? {
+                    return Err(ErrorCode::Declined.because(why));
+                }
                 let id = self.id_of_mark(credit, reference, bank_reference);
                 self.mark(id, credit, present).await
             }
