@@ -25,6 +25,7 @@ pub fn setting(workload: &str) -> Setting {
         seed: None,
         tune: Vec::new(),
         upload: Vec::new(),
+        link: Vec::new(),
         cores: None,
         unmarked_retries: false,
         hedging_clients: false,

@@ -1,7 +1,7 @@
 //! All that the hosts of a run must agree on. A run on one machine is a plan with one host.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -70,6 +70,10 @@ pub struct Options {
     /// Caps what each of these nodes sends to its peers, such as m01=100
     #[arg(long, value_name = "SELECTOR=MBIT_S")]
     pub upload: Vec<String>,
+    /// Caps each of these nodes' links in both directions, with votes and clients, such as outer=100
+    #[arg(long, value_name = "SELECTOR=MBIT_S")]
+    #[serde(default)]
+    pub link: Vec<String>,
     /// Keeps all the nodes of a machine, together, to this many of its cores, and the load to the rest
     #[arg(long, value_name = "N")]
     pub cores: Option<NonZeroUsize>,
@@ -84,11 +88,11 @@ pub struct Options {
     pub archive: Option<String>,
     /// What each node's data folder may take
     #[arg(long, value_name = "MB", requires = "archive")]
-    pub disk_budget_mb: Option<std::num::NonZeroU32>,
+    pub disk_budget_mb: Option<NonZeroU32>,
     /// How much of that the indexes may take before they forget old ledgers
     #[arg(long, value_name = "MB")]
     #[serde(default)]
-    pub index_budget_mb: Option<std::num::NonZeroU32>,
+    pub index_budget_mb: Option<NonZeroU32>,
     /// Has the nodes make a snapshot every so many ledgers
     #[arg(long, value_name = "N")]
     #[serde(default)]
@@ -396,14 +400,18 @@ fn node_arguments(plan: &Plan, network: &Network) -> anyhow::Result<Vec<Vec<Stri
     common.extend((!plan.link_delay).then(|| "--no-link-delay".into()));
     common.extend((plan.options.uncached_outputs).then(|| "--uncached-outputs".into()));
     let mut arguments = vec![common; network.nodes.len()];
-    for cap in &plan.options.upload {
-        let parsed = cap
-            .split_once('=')
-            .and_then(|(name, mbit_s)| Some((name, mbit_s.parse::<u32>().ok()?)));
-        let (name, mbit_s) =
-            parsed.with_context(|| format!("--upload {cap} is not of the form m01=100"))?;
-        for node in nodes_called(name, network)? {
-            arguments[node].push(format!("--upload-mbit-s={mbit_s}"));
+    for (option, caps) in [
+        ("upload", &plan.options.upload),
+        ("link", &plan.options.link),
+    ] {
+        for cap in caps {
+            let parsed = (cap.split_once('='))
+                .and_then(|(name, mbit_s)| Some((name, mbit_s.parse::<NonZeroU32>().ok()?)));
+            let (name, mbit_s) =
+                parsed.with_context(|| format!("--{option} {cap} is not of the form m01=100"))?;
+            for node in nodes_called(name, network)? {
+                arguments[node].push(format!("--{option}-mbit-s={mbit_s}"));
+            }
         }
     }
     Ok(arguments)

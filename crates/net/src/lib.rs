@@ -8,6 +8,7 @@
 mod connection;
 mod frames;
 mod holding;
+mod link_cap;
 pub mod open_files;
 mod read_limit;
 mod server;
@@ -17,6 +18,7 @@ mod vain_connections;
 
 pub use connection::{Connection, Overrun, Sender};
 pub use holding::{holding, holding_until_sent};
+pub use link_cap::{Capped, LinkCap};
 pub use read_limit::ReadLimit;
 pub use server::{Limits, ListenError, Server};
 pub use tls::{TlsCertificate, TlsError};

@@ -22,6 +22,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use crate::connection::{Connection, MeteredStream, Overrun};
+use crate::link_cap::{Capped, LinkCap};
 use crate::read_limit::{MIN_BYTES_PER_S, ReadLimit};
 use crate::tls::TlsCertificate;
 use crate::vain_connections::VainConnections;
@@ -74,6 +75,7 @@ impl ListenError {
 pub struct Server {
     listener: TcpListener,
     shared: Arc<Shared>,
+    link_cap: Option<Arc<LinkCap>>,
 }
 
 struct Shared {
@@ -106,7 +108,13 @@ impl Server {
                 error,
             })?,
             shared: Arc::new(Shared { tls, http, limits }),
+            link_cap: None,
         })
+    }
+
+    /// For a test harness: every connection then crosses that link.
+    pub fn behind(self, link_cap: Option<Arc<LinkCap>>) -> Server {
+        Server { link_cap, ..self }
     }
 
     /// `attend` makes the function that answers one connection's requests. That should drop a request that it refuses
@@ -133,6 +141,8 @@ impl Server {
                     Ok((stream, from)) => {
                         let from = from.ip().to_canonical();
                         if connections.make_room(from) {
+                            _ = stream.set_nodelay(true);
+                            let stream = Capped::new(stream, self.link_cap.clone());
                             let state = Arc::new(Connection::new(strangers.clone()));
                             let answer = attend(state.clone());
                             let task = connections.tasks.spawn(self.shared.clone().open(stream, state.clone(), answer));
@@ -220,13 +230,12 @@ impl Connections {
 impl Shared {
     async fn open<F>(
         self: Arc<Shared>,
-        stream: TcpStream,
+        stream: Capped<TcpStream>,
         state: Arc<Connection>,
         answer: impl Fn(Request<Incoming>) -> F,
     ) where
         F: Future<Output = Result<Response, Overrun>> + Send + 'static,
     {
-        _ = stream.set_nodelay(true);
         let Some(tls) = &self.tls else {
             return self.serve(stream, state, answer).await;
         };

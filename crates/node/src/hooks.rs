@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_ledger::PublicKey;
+use trellis_net::LinkCap;
 use trellis_replica::{Message, Tuning};
 use trellis_store::Disk;
 
@@ -17,6 +18,8 @@ pub struct Hooks {
     pub interceptor: Option<Arc<dyn Interceptor>>,
     /// Caps what the node sends to all its peers together.
     pub upload_mbit_s: Option<f64>,
+    /// All that the node sends and receives crosses this, to and from peers and clients alike.
+    pub link_cap: Option<Arc<LinkCap>>,
     /// Makes the node stand in for a later release, which can also run the next version of the protocol. That version
     /// has the same rules, and exists only so that upgrades can be tested.
     pub runs_next_protocol: bool,

@@ -8,6 +8,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use trellis_client::api::DiskStatus;
+use trellis_net::LinkCap;
 use trellis_replica::{Channel, Stage, Status};
 
 type Label = [(&'static str, &'static str); 1];
@@ -100,6 +101,14 @@ impl Metrics {
             metrics.sync_seconds.clone(),
         );
         metrics
+    }
+
+    pub(crate) fn register_link_cap(&self, cap: &LinkCap) {
+        for (name, it) in [("link_in", &cap.inward), ("link_out", &cap.outward)] {
+            let (bytes, waits) = (format!("{name}_bytes"), format!("{name}_wait_seconds"));
+            self.register(&bytes, "Bytes that crossed the cap", it.bytes.clone());
+            self.register(&waits, "Time that they waited", it.wait_seconds.clone());
+        }
     }
 
     /// `name` is without the prefix.

@@ -324,6 +324,7 @@ impl Node {
             Arc::new(Inbox::default()),
             Arc::new(Metrics::new()),
         );
+        (hooks.link_cap.iter()).for_each(|cap| metrics.register_link_cap(cap));
         let history = store.history();
         let settings = Config {
             key: key.clone(),
@@ -368,7 +369,10 @@ impl Node {
         api::start(
             &config.api_within_budget(),
             tokens,
-            tls.as_ref(),
+            api::Port {
+                tls: tls.as_ref(),
+                link_cap: hooks.link_cap.clone(),
+            },
             &indexes,
             key.public(),
             handle,

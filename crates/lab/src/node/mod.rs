@@ -20,6 +20,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::Context;
+use trellis_net::LinkCap;
 use trellis_node::{DataFolder, Hooks, NodeConfig, key_file};
 use trellis_store::{Disk, Folder};
 
@@ -61,6 +62,9 @@ pub struct Arguments {
     /// Cap what the node sends to its peers
     #[arg(long, env = "TRELLIS_LAB_UPLOAD_MBIT_S", value_name = "MBIT_S", value_parser = clap::value_parser!(u32).range(1..))]
     upload_mbit_s: Option<u32>,
+    /// Cap all that the node sends, and all that it receives, at this much each
+    #[arg(long, value_name = "MBIT_S", value_parser = clap::value_parser!(u32).range(1..))]
+    link_mbit_s: Option<u32>,
     /// Keep to this many of the machine's cores
     #[arg(long, value_name = "N")]
     cores: Option<usize>,
@@ -104,6 +108,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         tuning: tuned(&arguments.tune)?,
         interceptor: Some(weather.clone()),
         upload_mbit_s: arguments.upload_mbit_s.map(f64::from),
+        link_cap: (arguments.link_mbit_s).map(|it| Arc::new(LinkCap::new(it.into()))),
         runs_next_protocol: true,
     };
     std::thread::spawn(move || obey_standard_input(&weather, &brake));

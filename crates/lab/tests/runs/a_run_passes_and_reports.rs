@@ -60,6 +60,7 @@ fn bad_input_exits_with_2_and_names_the_thing() {
         (format!("{smoke} --archive DIR/nowhere"), "--archive"),
         (format!("{smoke} --tune colour=1"), "colour"),
         (format!("{smoke} --upload atlantis=100"), "atlantis"),
+        (format!("{smoke} --link outer=0"), "--link"),
     ] {
         let printed = expect_exit(
             2,

@@ -51,7 +51,7 @@ use prometheus_client::metrics::gauge::Gauge;
 pub use routes::openapi;
 use tokio::sync::watch;
 use trellis_ledger::PublicKey;
-use trellis_net::{Limits, ListenError, Server, TlsCertificate, open_files};
+use trellis_net::{Limits, LinkCap, ListenError, Server, TlsCertificate, open_files};
 
 use self::access::AccessControl;
 use self::clients::Clients;
@@ -62,18 +62,24 @@ use crate::api_config::Tokens;
 pub use crate::api_config::{ApiClient, ApiConfig, ApiConfigError};
 use crate::handle::Handle;
 
+/// What the API's bytes pass through.
+pub(crate) struct Port<'a> {
+    pub tls: Option<&'a TlsCertificate>,
+    pub link_cap: Option<Arc<LinkCap>>,
+}
+
 /// Binds the port, and serves on the current runtime for as long as that lives.
 pub(crate) fn start(
     config: &ApiConfig,
     mut tokens: watch::Receiver<Tokens>,
-    tls: Option<&TlsCertificate>,
+    Port { tls, link_cap }: Port,
     index_folder: &Path,
     key: PublicKey,
     handle: Handle,
     answers: Arc<AnswerQueue>,
 ) -> Result<(), NodeError> {
     config.check(&tokens.borrow())?;
-    let server = bind(config, tls)?;
+    let server = bind(config, tls)?.behind(link_cap);
     show_expiry(tls, &handle);
     let clients = Arc::new(Clients::new(&tokens.borrow_and_update(), handle.metrics()));
     let access = AccessControl::new(config, clients.clone(), handle.metrics());

@@ -1,6 +1,7 @@
 //! From a bare socket to a connection whose peer, network, version and channel are known.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,6 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use trellis_ledger::{Hash, PublicKey, SecretKey, encode};
+use trellis_net::{Capped, LinkCap};
 use trellis_replica::{Channel, WIRE_VERSION};
 
 use super::dial::connect;
@@ -205,9 +207,13 @@ impl Handshaker {
 
 impl Connection {
     /// Moves the socket to the thread that calls this, and fits it to its channel.
-    pub fn move_to_this_thread(mut self, on_bytes: Option<OnBytes>) -> io::Result<Stream> {
+    pub fn move_to_this_thread(
+        mut self,
+        on_bytes: Option<OnBytes>,
+        link_cap: Option<Arc<LinkCap>>,
+    ) -> io::Result<Stream> {
         let reader = self.stream.get_mut().0;
-        let socket = SockRef::from(&reader.get_ref().tcp).try_clone()?;
+        let socket = SockRef::from(&reader.get_ref().tcp.stream).try_clone()?;
         // A link's connections end together, so one of them can detect a dead peer for all.
         if self.channel == Channel::Votes {
             socket.set_tcp_keepalive(
@@ -226,7 +232,7 @@ impl Connection {
         *reader = BufReader::with_capacity(
             READ_BUFFER_BYTES[self.channel as usize],
             Socket {
-                tcp: TcpStream::from_std(socket.into())?,
+                tcp: Capped::new(TcpStream::from_std(socket.into())?, link_cap),
                 on_bytes,
             },
         );
@@ -244,7 +250,7 @@ fn prepare(socket: TcpStream) -> io::Result<BufReader<Socket>> {
     Ok(BufReader::with_capacity(
         1,
         Socket {
-            tcp: socket,
+            tcp: Capped::new(socket, None),
             on_bytes: None,
         },
     ))

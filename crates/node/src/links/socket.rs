@@ -7,11 +7,12 @@ use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use trellis_net::Capped;
 
 pub(super) type OnBytes = Box<dyn FnMut() + Send + Sync>;
 
 pub(super) struct Socket {
-    pub tcp: TcpStream,
+    pub tcp: Capped<TcpStream>,
     pub on_bytes: Option<OnBytes>,
 }
 

@@ -16,7 +16,7 @@ use super::outbox::{Frame, Outbox};
 use crate::hooks::{Hooks, Interceptor};
 use crate::inbox::{Inbox, Item};
 use crate::metrics::Metrics;
-use trellis_net::TokenBucket;
+use trellis_net::{LinkCap, TokenBucket};
 
 /// Messages on their way from the replica's thread to a channel's.
 const MAX_OUTGOING: usize = 16_384;
@@ -123,6 +123,7 @@ pub(crate) struct LinkTable {
     pub(super) me: PublicKey,
     pub(super) metrics: Arc<Metrics>,
     pub(super) upload: Option<TokenBucket>,
+    pub(super) link_cap: Option<Arc<LinkCap>>,
     links: RwLock<HashMap<PublicKey, Arc<Link>>>,
     /// They outlast links, or a peer would get a new one with each link that it opens.
     allowances: Mutex<HashMap<PublicKey, Arc<[Allowance; 3]>>>,
@@ -150,6 +151,7 @@ impl LinkTable {
             me,
             metrics,
             upload,
+            link_cap: hooks.link_cap.clone(),
             links,
             allowances: Mutex::default(),
             inbox,

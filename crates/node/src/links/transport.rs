@@ -30,7 +30,8 @@ pub(super) async fn run_channel(
     let channel = connection.channel;
     let on_bytes =
         (channel == Channel::History).then(|| report_slow_replies(table.clone(), link.clone()));
-    let (reader, writer) = tokio::io::split(connection.move_to_this_thread(on_bytes)?);
+    let (reader, writer) =
+        tokio::io::split(connection.move_to_this_thread(on_bytes, table.link_cap.clone())?);
     let traffic = Traffic::default();
     let send_heartbeat = || {
         let frame = Frame::new(&heartbeat(), &table.me);
