@@ -23,17 +23,26 @@ pub fn keep_off_the_nodes(count: usize) -> io::Result<()> {
     })
 }
 
+/// Those that this thread may use.
+#[cfg(target_os = "linux")]
+pub fn allowed() -> io::Result<Vec<usize>> {
+    use rustix::thread::{CpuSet, sched_getaffinity};
+    let allowed = sched_getaffinity(None)?;
+    Ok(Vec::from_iter(
+        (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)),
+    ))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn allowed() -> io::Result<Vec<usize>> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
 #[cfg(target_os = "linux")]
 fn keep_to(choose: impl FnOnce(Vec<usize>) -> Vec<usize>) -> io::Result<()> {
-    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-    let (allowed, mut kept) = (sched_getaffinity(None)?, CpuSet::new());
-    choose(
-        (0..CpuSet::MAX_CPU)
-            .filter(|core| allowed.is_set(*core))
-            .collect(),
-    )
-    .into_iter()
-    .for_each(|it| kept.set(it));
+    use rustix::thread::{CpuSet, sched_setaffinity};
+    let mut kept = CpuSet::new();
+    choose(allowed()?).into_iter().for_each(|it| kept.set(it));
     Ok(sched_setaffinity(None, &kept)?)
 }
 

@@ -87,7 +87,7 @@ fn unfunded(wallets: &Wallets, charter: Charter, map: TrustMap) -> Genesis {
     let asset = |code: &String| Asset {
         code: code.clone(),
         decimals: 2,
-        freezable: false,
+        freezable: wallets.are_freezable,
         issuer: test_key(code).public(),
         supply: 0,
     };

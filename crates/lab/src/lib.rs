@@ -21,6 +21,7 @@ pub mod local;
 pub mod measure;
 pub mod node;
 pub mod plan;
+pub mod profile;
 pub mod record;
 pub mod report;
 pub mod run;

@@ -29,7 +29,7 @@ pub struct Arguments {
     /// Where the report and the nodes' logs and data go
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// Use the ports from this one up, two for each node and four for each gateway, rather than any that are free
+    /// Use the ports from this one up, two for each node and four for each firm with a gateway (six with twins), rather than any that are free
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
     /// Keep the nodes' data after a pass too, and write out the whole record

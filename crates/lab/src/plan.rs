@@ -315,18 +315,34 @@ impl Setting {
     }
 
     pub fn port_count(&self) -> u16 {
-        let gateways = self
+        let firms = self
             .workload
             .gateways
             .as_ref()
             .map_or(0, |it| it.firms.len());
-        (2 * self.network.nodes.len() + 4 * gateways) as u16
+        self.firms_first_port(firms) - self.plan.base_port
     }
 
-    /// Where the gateway at this place in the workload listens for its back end and its partners, and then where its two databases do.
-    pub fn gateway_ports(&self, place: usize) -> [u16; 4] {
-        let first = self.link_port(self.network.nodes.len()) + 4 * place as u16;
-        [0, 1, 2, 3].map(|it| first + it)
+    /// Where the two databases of the firm at this place in the workload listen.
+    pub fn database_ports(&self, place: usize) -> [u16; 2] {
+        [2, 3].map(|it| self.firms_first_port(place) + it)
+    }
+
+    /// Where each of that firm's gateways listens for its back end, and for its partners.
+    pub fn gateway_ports(&self, place: usize) -> impl Iterator<Item = [u16; 2]> {
+        let first = self.firms_first_port(place);
+        [[first, first + 1], [first + 4, first + 5]]
+            .into_iter()
+            .take(self.gateway_copies())
+    }
+
+    fn firms_first_port(&self, place: usize) -> u16 {
+        let each = 2 + 2 * self.gateway_copies();
+        self.link_port(self.network.nodes.len()) + (each * place) as u16
+    }
+
+    fn gateway_copies(&self) -> usize {
+        self.workload.gateways.as_ref().map_or(0, |it| it.copies())
     }
 
     /// A firm's gateway, its database and its back end are at the first host that carries its traffic.

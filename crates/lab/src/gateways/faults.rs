@@ -32,8 +32,9 @@ impl Target<'_> {
             return Ok(());
         };
         let Premises {
-            gateway, database, ..
+            gateways, database, ..
         } = &self.premises[place];
+        let gateway = &gateways[usize::from(fault.action.strikes_twin())];
         if let Some(lost_s) = fault.action.lost_s().filter(|it| *it > 0.0) {
             clock.until(micros(fault.at_s - lost_s)).await;
             database.cut_off_standby().await?;
@@ -42,12 +43,12 @@ impl Target<'_> {
         let end = clock.until(micros(fault.at_s + fault.for_s));
         let mood = &self.back_ends[place].mood;
         match fault.action {
-            GatewayAction::Kill {} => {
+            GatewayAction::Kill { .. } => {
                 gateway.server.lock().kill();
                 end.await;
                 gateway.start()?;
             }
-            GatewayAction::Pause {} => {
+            GatewayAction::Pause { .. } => {
                 gateway.server.lock().signal(Signal::STOP);
                 end.await;
                 gateway.server.lock().signal(Signal::CONT);
@@ -58,11 +59,11 @@ impl Target<'_> {
                 database.promote_standby().await?;
             }
             GatewayAction::Restore { .. } => {
-                gateway.server.lock().kill();
+                gateways.iter().for_each(|it| it.server.lock().kill());
                 database.kill_primary();
                 database.promote_standby().await?;
                 end.await;
-                gateway.start()?;
+                gateways.iter().try_for_each(|it| it.start())?;
             }
             GatewayAction::FailWebhooks {} => {
                 mood.lock().failures += 1;
@@ -103,7 +104,7 @@ impl Target<'_> {
             let links = caller
                 .links
                 .iter()
-                .filter(|(called, _)| [caller.firm, **called].contains(&self.firm));
+                .filter(|(called, _)| [caller.firm, *called].contains(&self.firm));
             links.for_each(|(_, link)| link.weather.send_modify(&change));
         }
     }

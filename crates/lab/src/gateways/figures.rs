@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use super::spending::GatewaySpending;
 use super::usage::{LOAD, PhaseUsage};
 use super::waits::{Row, Waits};
 
@@ -20,11 +21,17 @@ pub struct Figures {
     #[serde(flatten)]
     pub waits: Waits,
     pub usage: Vec<PhaseUsage>,
+    /// For the run's profile.
+    #[serde(skip)]
+    pub spending: Vec<BTreeMap<String, GatewaySpending>>,
     pub failures: BTreeMap<String, u64>,
     pub answers: usize,
     pub webhooks: usize,
+    pub screenings: u64,
     pub balance_reads: u64,
     pub balance_read_p99_s: f64,
+    pub history_reads: u64,
+    pub history_read_p99_s: f64,
     pub late_p99_s: f64,
     pub late_max_s: f64,
 }
@@ -57,12 +64,18 @@ impl Figures {
                 String::from_iter(p99s.iter().map(|it| format!(" {it:.1}")))
             );
         }
-        println!("\ncores of gateway + primary + standby:");
+        println!("\ncores of gateway + primary + standby + any twin:");
         self.usage.iter().for_each(print_usage);
         println!(
             "{answers} answers, {webhooks} webhooks, and {} balances with a p99 of {:.2} s",
             self.balance_reads, self.balance_read_p99_s
         );
+        if let pages @ 1.. = self.history_reads {
+            println!(
+                "{pages} pages of history with a p99 of {:.2} s",
+                self.history_read_p99_s
+            );
+        }
         let mut failures = Vec::from_iter(&self.failures);
         failures.sort_by_key(|(_, count)| Reverse(**count));
         for (cause, count) in failures.into_iter().take(FAILURES_SHOWN) {
@@ -99,6 +112,7 @@ fn print_usage(
         phase,
         cores,
         gateway_memory_mb,
+        ..
     }: &PhaseUsage,
 ) {
     print!("  {phase}:");

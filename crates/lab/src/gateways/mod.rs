@@ -3,7 +3,7 @@
 //! | module | has |
 //! | --- | --- |
 //! | `terms`, `script` | Customers and money, and every order of the run |
-//! | `premises`, `faults`, `usage` | Each firm's processes and links, what befalls them, and what they cost |
+//! | `premises`, `tls`, `faults`, `usage`, `spending` | Each firm's processes and links, what befalls them, and what they cost |
 //! | `back_end`, `record` | Each firm's own programs, and what they are told |
 //! | `opening`, `dispatch` | Loading the customers, and then the open loop |
 //! | `check` | The replay of the accounts, and the promises |
@@ -23,9 +23,11 @@ mod premises;
 mod record;
 mod scheme;
 mod script;
+mod spending;
 mod terms;
 mod threads;
 mod timings;
+mod tls;
 mod usage;
 mod waits;
 
@@ -35,3 +37,4 @@ mod tests;
 pub use figures::Figures;
 pub use outcome::{Outcome, judge};
 pub use scheme::Scheme;
+pub use spending::GatewaySpending;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::figures::Figures;
 use super::script::script;
+use super::spending::spending;
 use super::timings::Timings;
 use super::usage::PhaseUsage;
 use super::waits::Waits;
@@ -26,7 +27,9 @@ pub struct Outcome {
     pub(super) failures: BTreeMap<String, u64>,
     pub(super) answers: usize,
     pub(super) webhooks: usize,
+    pub(super) screenings: u64,
     pub(super) balance_reads: Latencies,
+    pub(super) history_reads: Latencies,
     pub(super) lateness: Latencies,
 }
 
@@ -44,9 +47,9 @@ pub fn judge(
     hosts: &[Outcome],
     findings: &mut Findings,
 ) -> Figures {
-    let mut sample = script(&setting.workload, gateways);
-    let stride = stride(setting, sample.len());
-    sample = sample.into_iter().step_by(stride).collect();
+    let script = script(&setting.workload, gateways);
+    let stride = stride(setting, script.len());
+    let sample = Vec::from_iter(script.iter().copied().step_by(stride));
     let timings = Vec::from_iter(hosts.iter().map(|it| &it.timings));
     let waits = Waits::new(&setting.workload, gateways, &sample, &timings);
     hosts
@@ -55,6 +58,7 @@ pub fn judge(
     waits.check(findings);
 
     let reads: Latencies = hosts.iter().map(|it| &it.balance_reads).sum();
+    let pages: Latencies = hosts.iter().map(|it| &it.history_reads).sum();
     let lateness: Latencies = hosts.iter().map(|it| &it.lateness).sum();
     let usage = |phase| {
         hosts
@@ -62,6 +66,7 @@ pub fn judge(
             .filter_map(|it| it.usage.get(phase).cloned())
             .reduce(PhaseUsage::plus)
     };
+    let usage = Vec::from_iter((0..setting.workload.phases.len()).filter_map(usage));
     let firms = &gateways.firms;
     Figures {
         customers: firms.iter().map(|it| u64::from(it.customers)).sum(),
@@ -71,14 +76,16 @@ pub fn judge(
         opening_s: hosts.iter().map(|it| it.opening_s).fold(0.0, f64::max),
         stride,
         waits,
-        usage: (0..setting.workload.phases.len())
-            .filter_map(usage)
-            .collect(),
+        spending: spending(&setting.workload, gateways, &script, &usage),
+        usage,
         failures: hosts.iter().flat_map(|it| it.failures.clone()).collect(),
         answers: hosts.iter().map(|it| it.answers).sum(),
         webhooks: hosts.iter().map(|it| it.webhooks).sum(),
+        screenings: hosts.iter().map(|it| it.screenings).sum(),
         balance_reads: reads.count(),
         balance_read_p99_s: reads.quantile_s(0.99),
+        history_reads: pages.count(),
+        history_read_p99_s: pages.quantile_s(0.99),
         late_p99_s: lateness.quantile_s(0.99),
         late_max_s: lateness.quantile_s(1.0),
     }

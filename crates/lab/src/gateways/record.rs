@@ -14,6 +14,10 @@ pub struct Record {
     /// Those that were taken, copies included.
     pub webhooks: Vec<Webhook>,
     pub balance_reads: Vec<BalanceRead>,
+    /// How long each page of history took.
+    pub history_waits: Vec<Micros>,
+    /// The questions that were allowed.
+    pub screenings: u64,
     /// How many requests failed, by cause. Refusals that were asked for do not count.
     pub failures: BTreeMap<String, u64>,
     /// Replies and webhooks that make no sense, such as one with a bad signature.
@@ -96,6 +100,8 @@ impl Record {
         self.payouts.append(&mut other.payouts);
         self.webhooks.append(&mut other.webhooks);
         self.balance_reads.append(&mut other.balance_reads);
+        self.history_waits.append(&mut other.history_waits);
+        self.screenings += other.screenings;
         self.nonsense.append(&mut other.nonsense);
         for (cause, count) in other.failures {
             *self.failures.entry(cause).or_default() += count;

@@ -11,7 +11,7 @@ use trellis_books::AccountView;
 use trellis_client::Client;
 use trellis_ledger::Hash;
 
-use super::back_end::BackEnd;
+use super::back_end::{Api, BackEnd};
 use super::check::{Gathering, check};
 use super::dispatch::dispatch;
 use super::faults::Target;
@@ -23,6 +23,7 @@ use super::script::{Order, script};
 use super::terms::Firm;
 use super::threads::Threads;
 use super::timings::Timings;
+use super::tls::Tls;
 use super::usage;
 use crate::clock::{Clock, micros};
 use crate::plan::{Setting, firm_called};
@@ -76,6 +77,7 @@ impl<'a> Scheme<'a> {
             folder,
             logs,
             postgres,
+            tls: Tls::new(setting.plan.hosts.iter().map(|it| it.name.clone()))?,
             link_threads: &link_threads.handle,
         };
         let firms = own
@@ -131,13 +133,23 @@ impl<'a> Scheme<'a> {
         let load = dispatch(self.script.clone(), self.back_ends.clone(), clock);
         let (lateness, usage, _) = tokio::try_join!(
             async { self.threads.handle.spawn(load).await? },
-            async { Ok(usage::measure(&self.setting.workload, &self.premises, clock).await) },
+            async {
+                Ok(usage::measure(
+                    &self.setting.workload,
+                    &self.premises,
+                    &self.back_ends,
+                    clock,
+                )
+                .await)
+            },
             try_join_all(self.gateways.faults.iter().map(|it| self.inject(it, clock))),
         )?;
         (self.outcome.usage, self.outcome.lateness) = (usage, lateness);
         for (premises, back_end) in self.premises.iter().zip(&self.back_ends) {
-            if let Ok(metrics) = back_end.metrics().await {
-                std::fs::write(premises.gateway.log.with_extension("metrics"), metrics)?;
+            for (gateway, monitor) in premises.gateways.iter().zip(&back_end.monitors) {
+                if let Ok(metrics) = monitor.metrics().await {
+                    std::fs::write(gateway.log.with_extension("metrics"), metrics)?;
+                }
             }
         }
         Ok(())
@@ -179,9 +191,14 @@ impl<'a> Scheme<'a> {
         for read in &record.balance_reads {
             outcome.balance_reads.record(read.heard - read.due);
         }
+        record
+            .history_waits
+            .iter()
+            .for_each(|it| outcome.history_reads.record(*it));
         Outcome {
             answers: record.answers.len(),
             webhooks: record.webhooks.len(),
+            screenings: record.screenings,
             failures: record.failures,
             ..outcome
         }
@@ -207,9 +224,19 @@ async fn start_firm(
         .spawn(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)))
         .await??;
     let premises = ground.build(firm, listener.local_addr()?).await?;
-    let back_end = BackEnd::new(firm, ground.gateways, premises.api, &premises.token)?;
-    threads
-        .handle
-        .spawn(back_end.clone().receive_webhooks(listener));
+    let reach = |url| Api::new(url, &premises.token, ground.tls.client()?);
+    let apis = || {
+        premises
+            .gateways
+            .iter()
+            .map(|it| reach(&it.url))
+            .collect::<Result<_, _>>()
+    };
+    let back_end = BackEnd::new(firm, ground.gateways, apis()?, apis()?)?;
+    let tls = (ground.gateways.tls)
+        .then(|| ground.tls.acceptor())
+        .transpose()?;
+    (threads.handle).spawn(back_end.clone().receive_calls(listener, tls));
+    threads.handle.spawn(back_end.api.clone().check_health());
     Ok((premises, back_end))
 }

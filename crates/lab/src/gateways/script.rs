@@ -27,6 +27,7 @@ pub struct Order {
     pub duplicates: u8,
     pub status_reads: u8,
     pub balance_reads: u8,
+    pub history_reads: u8,
 }
 
 impl Order {
@@ -74,6 +75,7 @@ struct Odds {
     duplicates: Count,
     status_reads: Count,
     balance_reads: Count,
+    history_reads: Count,
 }
 
 struct FirmOdds {
@@ -102,6 +104,7 @@ impl Odds {
             duplicates: Count::new(traffic.duplicate),
             status_reads: Count::new(traffic.status_reads),
             balance_reads: Count::new(traffic.balance_reads),
+            history_reads: Count::new(traffic.history_reads),
         }
     }
 
@@ -122,6 +125,7 @@ impl Odds {
             duplicates: few(&self.duplicates),
             status_reads: few(&self.status_reads),
             balance_reads: few(&self.balance_reads),
+            history_reads: few(&self.history_reads),
             payer,
             payee: self.payee(
                 payees_firm,

@@ -7,6 +7,8 @@ use trellis_ledger::AssetId;
 use crate::workload::Gateways;
 
 pub const WEBHOOK_SECRET: &str = "whsec_bm8gc2VjcmV0OiBpdCBpcyB0aGUgbGFiLnMgb3du";
+/// Where a back end takes the questions of screening. It takes webhooks everywhere else.
+pub const SCREENING_PATH: &str = "/screening";
 
 /// By [`AssetId`].
 pub const ASSETS: [&str; 2] = ["KES", "USD"];

@@ -1,6 +1,5 @@
 //! What a node uses: CPU and memory as the kernel counts them, and traffic and ledgers as the node does.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -9,11 +8,11 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use trellis_client::Client;
 
+use super::spending::{CPU, KERNEL, RUNNABLE};
+use super::{Course, NodeSpending, Readings};
 use crate::columns::{self, Row};
+use crate::workload::Workload;
 
-type Readings = BTreeMap<String, f64>;
-
-const CPU: &str = "cpu_s";
 const THREAD: &str = "thread/";
 
 /// Over the measured part of a run, and over all of the node's restarts in it.
@@ -29,6 +28,7 @@ pub struct Usage {
     pub first_disk_mb: f64,
     pub last_disk_mb: f64,
     pub samples: Vec<Sample>,
+    pub phases: Vec<NodeSpending>,
     /// From peers, at each reading.
     #[serde(with = "columns")]
     pub received_messages: Vec<Count>,
@@ -66,6 +66,7 @@ pub struct Meter {
     pub usage: Usage,
     pid: Option<u32>,
     last: Readings,
+    course: Course,
     /// When the node's counters were last read, in seconds, and the bytes that it had sent by then.
     sent: Option<(f64, f64)>,
 }
@@ -116,14 +117,7 @@ impl Meter {
         let Ok(text) = client.metrics().await else {
             return;
         };
-        let metrics = text
-            .lines()
-            .filter(|line| !line.starts_with('#'))
-            .filter_map(|line| {
-                let (name, value) = line.rsplit_once(' ')?;
-                Some((name.to_owned(), value.parse().ok()?))
-            });
-        let mut metrics: Readings = metrics.collect();
+        let mut metrics = parse_metrics(&text);
         if let Some(applied) = metrics
             .get("trellis_ledger_sequence")
             .map(|sequence| *sequence as u64)
@@ -138,6 +132,9 @@ impl Meter {
         self.note(metrics, is_first);
         // A node that is short of processors may take long to answer.
         let at_ms = ((at_s + began.elapsed().as_secs_f64()) * 1e3) as u64;
+        let spent = (self.usage.grown.iter()).filter(|it| NodeSpending::reads(it.0));
+        let spent = spent.map(|(name, grown)| (name.clone(), *grown)).collect();
+        self.course.note(at_ms as f64 / 1e3, spent);
         let count = self.usage.counted("received_messages") as u64;
         self.usage.received_messages.push(Count { at_ms, count });
         let sent = self.usage.counted("sent_bytes");
@@ -151,6 +148,12 @@ impl Meter {
                 .peak_sent_bytes_per_s
                 .max((sent - before) / (at_s - before_s));
         }
+    }
+
+    pub fn finish(mut self, workload: &Workload) -> Usage {
+        let phases = self.course.by_phase(workload);
+        self.usage.phases = phases.iter().map(NodeSpending::new).collect();
+        self.usage
     }
 
     /// Asks only the kernel, and so does not wait for a busy node.
@@ -181,11 +184,21 @@ impl Meter {
     }
 }
 
+/// Prometheus's text, by each line's name with its labels.
+pub fn parse_metrics(text: &str) -> Readings {
+    let lines = text.lines().filter(|line| !line.starts_with('#'));
+    Readings::from_iter(lines.filter_map(|line| {
+        let (name, value) = line.rsplit_once(' ')?;
+        Some((name.to_owned(), value.parse().ok()?))
+    }))
+}
+
 fn kernel_readings(pid: u32) -> Readings {
-    let mut readings: Readings = cpu_s(pid)
-        .map(|cpu_s| (CPU.into(), cpu_s))
-        .into_iter()
-        .collect();
+    let mut readings = Readings::new();
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+    if let Some(((_, user_s), (_, all_s))) = sum_of_times(&stat, 1).zip(parse_stat(&stat)) {
+        readings.extend([(CPU.into(), all_s), (KERNEL.into(), all_s - user_s)]);
+    }
     for thread in fs::read_dir(format!("/proc/{pid}/task"))
         .into_iter()
         .flatten()
@@ -199,6 +212,10 @@ fn kernel_readings(pid: u32) -> Readings {
             let name =
                 name.trim_end_matches(|letter: char| letter.is_ascii_digit() || letter == '-');
             *readings.entry(format!("{THREAD}{name}")).or_default() += cpu_s;
+        }
+        let schedule = fs::read_to_string(thread.path().join("schedstat")).unwrap_or_default();
+        if let Some(Ok(waited_ns)) = schedule.split(' ').nth(1).map(str::parse::<f64>) {
+            *readings.entry(RUNNABLE.into()).or_default() += waited_ns / 1e9;
         }
     }
     readings

@@ -27,6 +27,7 @@ use crate::catch_up::await_arrival;
 use crate::clock::Clock;
 use crate::gateways::Scheme;
 use crate::plan::Setting;
+use crate::profile::watch_machine;
 use crate::record::Record;
 
 /// One host's part of the run: its nodes' faults and meters, and its share of the load, if it has one.
@@ -88,13 +89,16 @@ pub async fn play(
     let rest = async {
         Ok(tokio::join!(
             supervisor.inject_faults(clock, from_s.unwrap_or(0.0)),
-            supervisor.measure(clock, setting.measured_s()),
+            supervisor.measure(clock, setting),
+            watch_machine(&setting.workload, clock),
             arrival,
             edits
         ))
     };
-    let (clients, (troubles, usage, arrival, edits)) = tokio::try_join!(clients, rest)?;
-    summary.arrival = arrival;
+    let all = async { tokio::try_join!(clients, rest) };
+    let (clients, (troubles, usage, machine, arrival, edits)) =
+        summary.arrivals.during(setting, host, clock, all).await?;
+    (summary.machine, summary.arrival) = (machine, arrival);
     let (outcomes, misses) = edits?;
     summary.trust_edits = outcomes;
     summary.misses.extend(misses);

@@ -20,6 +20,7 @@ use crate::check::{Closed, Findings, Sighting};
 use crate::columns::{self, Row};
 use crate::gateways;
 use crate::measure::{SlowPayment, Tally, Usage};
+use crate::profile::{Arrivals, Machine};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
@@ -30,6 +31,9 @@ pub struct Summary {
     pub resumed_s: Vec<f64>,
     pub signature_floor_us: f64,
     pub usage: BTreeMap<usize, Usage>,
+    /// By phase.
+    pub machine: Vec<Machine>,
+    pub arrivals: Arrivals,
     /// From the host of a latecomer.
     pub arrival: Option<Arrival>,
     pub troubles: Troubles,

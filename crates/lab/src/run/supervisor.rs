@@ -165,12 +165,12 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Reads each node's meter from the start of the run until `until_s`.
-    pub async fn measure(&self, clock: Clock, until_s: f64) -> BTreeMap<usize, Usage> {
+    /// Reads each node's meter throughout the measured time.
+    pub async fn measure(&self, clock: Clock, setting: &Setting) -> BTreeMap<usize, Usage> {
         let usages = join_all(
             self.nodes
                 .iter()
-                .map(|supervised| supervised.measure(clock, micros(until_s))),
+                .map(|supervised| supervised.measure(clock, setting)),
         )
         .await;
         self.nodes
@@ -260,7 +260,8 @@ impl Supervised {
             .unwrap_or_default()
     }
 
-    async fn measure(&self, clock: Clock, until: u64) -> Usage {
+    async fn measure(&self, clock: Clock, setting: &Setting) -> Usage {
+        let until = micros(setting.measured_s());
         let (mut meter, mut at) = (Meter::default(), 0);
         clock.until(0).await;
         meter.usage.first_disk_mb = self.disk_mb().await;
@@ -280,7 +281,7 @@ impl Supervised {
             }
             if now >= until {
                 meter.usage.last_disk_mb = self.disk_mb().await;
-                return meter.usage;
+                return meter.finish(&setting.workload);
             }
             // Each node has its own offset, so that a machine's nodes are not all asked at the same instant.
             let offset = self.node as u64 * 13_001 % READ_EVERY;

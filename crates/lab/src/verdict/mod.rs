@@ -27,6 +27,7 @@ use crate::faults::Episode;
 use crate::load::{MOST_LATE, Void};
 use crate::measure::{Heard, SlowPayment, TICK, Tally, Tick};
 use crate::plan::{Options, Setting};
+use crate::profile::{PhaseProfile, Sources};
 use crate::report::Report;
 use crate::run::{ClientSummary, EditOutcome, LedgerDigest, Summary};
 use crate::workload::{Action, DiskFate};
@@ -45,6 +46,7 @@ pub struct Fields {
     pub wallets: u32,
     pub phases: Vec<PhaseFigures>,
     pub gateways: Option<crate::gateways::Figures>,
+    pub profile: Vec<PhaseProfile>,
     /// The mean number that all nodes together kept busy.
     pub node_cores: f64,
     pub slowest: Vec<SlowPayment>,
@@ -161,7 +163,15 @@ pub fn judge(
         .map(|it| crate::gateways::judge(setting, it, &clients.gateways, &mut findings));
     let gateway_faults = setting.workload.gateways.iter().flat_map(|it| &it.faults);
     let nodes = hosts.iter().flat_map(|host| host.usage.values());
+    let sources = Sources {
+        setting,
+        hosts: &hosts,
+        roster: &rosters[&0],
+        ledgers: &clients.ledgers,
+        closed_s: &closed_s,
+    };
     let fields = Fields {
+        profile: with_waits(sources.profiles(), setting, &phases, gateways.as_ref()),
         options: setting.plan.options.clone(),
         seed: setting.workload.seed,
         ledger_ms: setting.charter().ledger_ms,
@@ -205,6 +215,29 @@ pub fn judge(
         violations: fields.findings.violations(),
         fields,
     })
+}
+
+fn with_waits(
+    mut profiles: Vec<PhaseProfile>,
+    setting: &Setting,
+    wallets: &[PhaseFigures],
+    gateways: Option<&crate::gateways::Figures>,
+) -> Vec<PhaseProfile> {
+    for (number, profile) in profiles.iter_mut().enumerate() {
+        if let Some(it) = wallets.get(number) {
+            profile.due_per_s = it.due as f64 / setting.workload.phases[number].duration_s;
+            profile.waits_s = [("payment".into(), [it.p50_s, it.p99_s])].into();
+        }
+        if let Some(gateways) = gateways {
+            let rows = (gateways.waits.rows.iter()).filter(|it| it.part == profile.phase);
+            profile.waits_s = rows
+                .map(|it| (it.kind.to_string(), [it.p50_s, it.p99_s]))
+                .collect();
+            profile.gateways = gateways.spending.get(number).cloned().unwrap_or_default();
+            profile.due_per_s = profile.gateways.values().map(|it| it.orders_per_s).sum();
+        }
+    }
+    profiles
 }
 
 /// All load hosts as one, with the ledgers of whichever read furthest. The others must have read the same.

@@ -44,6 +44,7 @@ pub fn print(
             gateways.print();
         }
     }
+    crate::profile::print(&fields.profile);
     println!(
         "faults: {} done, {} skipped, {} from outside",
         fields.faults_done, fields.faults_skipped, fields.outside_faults

@@ -34,6 +34,7 @@ pub struct Wallets {
     pub keys: WalletKeys,
     /// By [`AssetId`].
     pub asset_codes: Vec<String>,
+    pub are_freezable: bool,
     pub numbering: Numbering,
     outputs: u64,
     business_outputs: u64,
@@ -57,6 +58,7 @@ impl Wallets {
             businesses: asked.businesses,
             keys: WalletKeys::new(asked.count),
             asset_codes: asked.assets.keys().cloned().collect(),
+            are_freezable: workload.gateways.as_ref().is_some_and(|it| it.freezable),
             outputs: asked.outputs.into(),
             business_outputs: asked.business_outputs.into(),
             has_operator: workload

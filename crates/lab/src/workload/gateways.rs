@@ -27,6 +27,20 @@ pub struct Gateways {
     /// Further keys of each gateway's `[webhook]`.
     #[serde(default)]
     pub webhook: toml::Table,
+    /// Whether issuers can freeze the assets.
+    #[serde(default)]
+    pub freezable: bool,
+    #[serde(default)]
+    pub audit_log: bool,
+    /// With this, back ends screen every payment and credit, and take this long to allow it.
+    pub screening_ms: Option<u64>,
+    /// On both ports of each gateway, and to its back end.
+    #[serde(default)]
+    pub tls: bool,
+    /// With this, each firm has a second gateway, which gets this share of its back end's requests.
+    pub twin_share: Option<f64>,
+    /// Between a gateway and its database.
+    pub database_round_trip_ms: Option<u64>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<GatewayFault>,
 }
@@ -79,8 +93,15 @@ struct FaultEntry {
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
 #[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
 pub enum GatewayAction {
-    Kill {},
-    Pause {},
+    /// These two strike the firm's first gateway, or its twin.
+    Kill {
+        #[serde(default)]
+        twin: bool,
+    },
+    Pause {
+        #[serde(default)]
+        twin: bool,
+    },
     /// The database's primary dies, and its standby is promoted when the fault ends.
     Failover {
         #[serde(default)]
@@ -124,11 +145,20 @@ impl std::fmt::Display for GatewayFault {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let action = serde_json::json!(self.action);
         let action = action["action"].as_str().unwrap_or_default();
-        write!(f, "{} {action} {:.0} s", self.firm, self.at_s)
+        let twin = if self.action.strikes_twin() {
+            " twin"
+        } else {
+            ""
+        };
+        write!(f, "{}{twin} {action} {:.0} s", self.firm, self.at_s)
     }
 }
 
 impl GatewayAction {
+    pub fn strikes_twin(self) -> bool {
+        matches!(self, Self::Kill { twin: true } | Self::Pause { twin: true })
+    }
+
     /// For a fault that puts the standby in the primary's place: for how long it has heard nothing by then.
     pub fn lost_s(self) -> Option<f64> {
         match self {
@@ -141,6 +171,11 @@ impl GatewayAction {
 impl Gateways {
     pub fn give_up_after(&self) -> Micros {
         micros(self.give_up_s.unwrap_or(30.0))
+    }
+
+    /// How many gateways each firm has.
+    pub fn copies(&self) -> usize {
+        1 + usize::from(self.twin_share.is_some())
     }
 
     pub fn place_of(&self, name: &str) -> anyhow::Result<usize> {
@@ -175,6 +210,11 @@ impl Gateways {
         check_positive("give_up_s", self.give_up_s.unwrap_or(1.0))?;
         check_positive("funded", self.funded)?;
         check_share("funded", self.funded)?;
+        check_share("twin_share", self.twin_share.unwrap_or(0.0))?;
+        ensure!(
+            self.audit_log || self.screening_ms.is_none(),
+            "a gateway that screens keeps an audit log; set audit_log = true"
+        );
         for (place, GatewayFirm { name, share, .. }) in self.firms.iter().enumerate() {
             check_positive("share", *share)?;
             ensure!(self.place_of(name)? == place, "it has {name} twice");
@@ -186,6 +226,10 @@ impl Gateways {
         let mut without_standby = BTreeSet::new();
         for fault in &self.faults {
             self.place_of(&fault.firm)?;
+            ensure!(
+                self.twin_share.is_some() || !fault.action.strikes_twin(),
+                "the fault {fault} needs twins; set twin_share"
+            );
             let lost_s = fault.action.lost_s();
             check_amount("for_s", fault.for_s)?;
             check_amount("p99_s", fault.p99_s.unwrap_or(0.0))?;

@@ -25,6 +25,7 @@ pub struct Traffic {
     pub orders: BTreeMap<OrderKind, f64>,
     pub payout_rows: u16,
     pub balance_reads: f64,
+    pub history_reads: f64,
 }
 
 /// With chance `hot_share` one of the first `hot` wallets; otherwise Zipf by wallet number.
@@ -112,6 +113,7 @@ impl Default for Traffic {
             orders: BTreeMap::from([(OrderKind::Within, 1.0)]),
             payout_rows: 1_000,
             balance_reads: 0.0,
+            history_reads: 0.0,
         }
     }
 }
@@ -120,7 +122,9 @@ impl Traffic {
     pub(super) fn check_keys(keys: &toml::Table, has_gateways: bool) -> anyhow::Result<()> {
         keys.keys().try_for_each(|key| match key.as_str() {
             "senders" | "receivers" | "duplicate" | "status_reads" => Ok(()),
-            "orders" | "payout_rows" | "balance_reads" => check_use(key, true, has_gateways),
+            "orders" | "payout_rows" | "balance_reads" | "history_reads" => {
+                check_use(key, true, has_gateways)
+            }
             _ => check_use(key, false, has_gateways),
         })
     }
@@ -153,6 +157,7 @@ impl Traffic {
         check_weights("orders", self.orders.values().copied())?;
         check_positive("payout_rows", self.payout_rows.into())?;
         check_amount("balance_reads", self.balance_reads)?;
+        check_amount("history_reads", self.history_reads)?;
         check_share("chain_confirmed", self.chain_confirmed)?;
         check_share("chain_pending", self.chain_pending)?;
         check_share(

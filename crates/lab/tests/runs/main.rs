@@ -3,6 +3,8 @@
 mod a_capacity_run_reports;
 mod a_latecomer_catches_up;
 mod a_run_passes_and_reports;
+mod a_run_shows_where_the_time_went;
+mod gateways_as_firms_run_them;
 mod gateways_keep_their_promises;
 mod hosts_run_by_the_clock;
 

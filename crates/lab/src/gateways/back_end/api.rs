@@ -1,6 +1,5 @@
 //! A gateway's REST API, over HTTP/2, since thousands of requests wait at once.
 
-use std::net::SocketAddr;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -8,9 +7,11 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, StatusCode};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
+use rustls::ClientConfig;
 use serde::Deserialize;
 use tokio::time::timeout;
 
@@ -22,7 +23,7 @@ const REPLY_TIME: Duration = Duration::from_secs(15);
 pub struct Api {
     url: String,
     authorization: HeaderValue,
-    connections: Vec<Client<HttpConnector, Full<Bytes>>>,
+    connections: Vec<Client<HttpsConnector<HttpConnector>, Full<Bytes>>>,
     turn: AtomicUsize,
 }
 
@@ -42,6 +43,16 @@ pub struct Failure {
     pub message: String,
     pub retry: bool,
     pub unpaid: bool,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Status {
+    pub ledger: u64,
+    pub in_sync: bool,
+    pub alarms: u64,
+    pub pending_payments: u64,
+    pub pending_deposits: u64,
+    pub pending_webhooks: u64,
 }
 
 impl Call {
@@ -90,20 +101,35 @@ impl Failure {
 }
 
 impl Api {
-    pub fn new(address: SocketAddr, token: &str) -> anyhow::Result<Api> {
+    pub fn new(url: &str, token: &str, tls: ClientConfig) -> anyhow::Result<Api> {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
+        connector.enforce_http(false);
+        let tls = HttpsConnectorBuilder::new().with_tls_config(tls);
+        let connector = tls.https_or_http().enable_http2().wrap_connector(connector);
         let connection = |_| {
             Client::builder(TokioExecutor::new())
                 .http2_only(true)
                 .build(connector.clone())
         };
         Ok(Api {
-            url: format!("http://{address}"),
+            url: url.into(),
             authorization: format!("Bearer {token}").try_into()?,
             connections: (0..CONNECTIONS).map(connection).collect(),
             turn: AtomicUsize::new(0),
         })
+    }
+
+    pub async fn status(&self) -> anyhow::Result<Status> {
+        Ok(serde_json::from_slice(
+            &self.send(&Call::get("/v1/status")).await?,
+        )?)
+    }
+
+    pub async fn metrics(&self) -> anyhow::Result<String> {
+        Ok(String::from_utf8(
+            self.send(&Call::get("/metrics")).await?.into(),
+        )?)
     }
 
     /// Returns the body of a reply that is a success.

@@ -57,14 +57,20 @@ pub struct Balances<'a> {
     balances: Vec<Data<'a>>,
 }
 
-#[derive(Debug, Deserialize)]
-pub struct Status {
-    pub ledger: u64,
-    pub in_sync: bool,
-    pub alarms: u64,
-    pub pending_payments: u64,
-    pub pending_deposits: u64,
-    pub pending_webhooks: u64,
+#[derive(Deserialize)]
+pub struct History<'a> {
+    #[serde(borrow)]
+    entries: Vec<Data<'a>>,
+}
+
+impl History<'_> {
+    /// Whether it is that customer's alone, has the newest first, and begins at `ledger` or later.
+    pub fn is_sound(&self, customer: Customer, ledger: u64) -> bool {
+        let (id, ledgers) = (customer.id(), self.entries.iter().map(|it| it.ledger));
+        self.entries.iter().all(|it| it.customer == id)
+            && ledgers.clone().rev().is_sorted()
+            && ledgers.max().flatten() >= Some(ledger)
+    }
 }
 
 impl Data<'_> {
@@ -102,7 +108,11 @@ impl Envelope<'_, Data<'_>> {
                 Some(Event::Ended(Key::parse(key)?, data.fate(firm)?))
             }
             ("payment.confirmed", None) => data.paid(firm).map(Event::Traded),
-            ("payment.expired" | "payout.running" | "payout.completed", _) => Some(Event::Other),
+            (
+                "payment.expired" | "payout.running" | "payout.completed" | "review.allowed"
+                | "review.screening",
+                _,
+            ) => Some(Event::Other),
             ("transfer.received" | "remittance.received", _) => {
                 data.credit(firm).map(Event::Received)
             }
@@ -129,5 +139,27 @@ impl Failure {
             "insufficient_funds" => Fate::InsufficientFunds,
             _ => Fate::Refused,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_of_history_that_is_stale_or_anothers_or_out_of_order_is_unsound() {
+        let [own, other] = [1, 2].map(|number| Customer { firm: 0, number });
+        let is_sound = |entries: &[(Customer, u64)]| {
+            let entry =
+                |it: &(Customer, u64)| serde_json::json!({"customer": it.0.id(), "ledger": it.1});
+            let page = serde_json::json!({"entries": Vec::from_iter(entries.iter().map(entry))})
+                .to_string();
+            serde_json::from_str::<History>(&page)
+                .unwrap()
+                .is_sound(own, 7)
+        };
+        assert!(is_sound(&[(own, 7), (own, 3)]));
+        assert!(!is_sound(&[]) && !is_sound(&[(own, 6)]));
+        assert!(!is_sound(&[(own, 7), (other, 3)]) && !is_sound(&[(own, 3), (own, 7)]));
     }
 }

@@ -8,7 +8,8 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::sync::{mpsc, oneshot};
 
-use super::api::{Api, Call, Failure};
+use super::api::{Call, Failure};
+use super::balancer::Balancer;
 
 const MOST_ORDERS: usize = 1_000;
 
@@ -33,7 +34,7 @@ struct Answer<'a> {
 }
 
 impl Bulk {
-    pub fn start(api: Arc<Api>, gather: Duration) -> Bulk {
+    pub fn start(api: Arc<Balancer>, gather: Duration) -> Bulk {
         let (sender, mut orders) = mpsc::unbounded_channel();
         tokio::spawn(async move {
             let mut waiting = Vec::new();
@@ -65,7 +66,7 @@ impl Bulk {
     }
 }
 
-async fn send(api: Arc<Api>, waiting: Vec<Waiting>) {
+async fn send(api: Arc<Balancer>, waiting: Vec<Waiting>) {
     let (orders, askers): (Vec<String>, Vec<_>) = waiting.into_iter().unzip();
     let body = format!(r#"{{"orders":[{}]}}"#, orders.join(","));
     let replies = api

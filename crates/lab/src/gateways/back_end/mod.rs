@@ -1,13 +1,13 @@
 //! A firm's own programs, as careful as `docs/gateway/payments.md` asks: they send orders, take webhooks, and record all that they hear.
 
 mod api;
+mod balancer;
 mod bodies;
 mod bulk;
 mod ordering;
 mod payouts;
 mod receiver;
 
-use std::net::SocketAddr;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -16,10 +16,10 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-pub use self::api::Call;
-pub use self::bodies::Status;
+pub use self::api::{Api, Call};
 
-use self::api::{Api, Failure};
+use self::api::Failure;
+use self::balancer::Balancer;
 use self::bulk::Bulk;
 use super::record::{Fate, Record};
 use super::terms::{Firm, WEBHOOK_SECRET};
@@ -35,7 +35,7 @@ const NONSENSE_KEPT: usize = 100;
 
 pub struct BackEnd {
     pub firm: Firm,
-    pub api: Arc<Api>,
+    pub api: Arc<Balancer>,
     pub mood: Mutex<Mood>,
     pub record: Mutex<Record>,
     /// It is set when the run starts. What is heard before that is heard at 0.
@@ -43,9 +43,10 @@ pub struct BackEnd {
     /// The names of all.
     firms: Vec<String>,
     /// A connection belongs to the threads that first use it, so those of the lab's own looks are kept apart.
-    monitor: Api,
+    pub monitors: Vec<Api>,
     give_up_after: Micros,
     gather: Option<Duration>,
+    screening_time: Duration,
     /// By the payee's firm, and by whether they go through the desk.
     bulks: Vec<[OnceLock<Bulk>; 2]>,
     workers: Semaphore,
@@ -63,19 +64,21 @@ pub struct Mood {
 }
 
 impl BackEnd {
+    /// `apis` and `monitors` each have one for each of the firm's gateways.
     pub fn new(
         firm: Firm,
         gateways: &Gateways,
-        address: SocketAddr,
-        token: &str,
+        apis: Vec<Api>,
+        monitors: Vec<Api>,
     ) -> anyhow::Result<Arc<BackEnd>> {
         Ok(Arc::new(BackEnd {
             firm,
-            api: Api::new(address, token)?.into(),
+            api: Balancer::new(apis, gateways.twin_share.unwrap_or(0.0)).into(),
+            screening_time: Duration::from_millis(gateways.screening_ms.unwrap_or(0)),
             give_up_after: gateways.give_up_after(),
             gather: gateways.bulk_ms.map(Duration::from_millis),
             bulks: gateways.firms.iter().map(|_| Default::default()).collect(),
-            monitor: Api::new(address, token)?,
+            monitors,
             mood: Mutex::default(),
             record: Mutex::default(),
             clock: OnceLock::new(),
@@ -88,16 +91,6 @@ impl BackEnd {
 
     pub fn name(&self) -> &str {
         &self.firms[usize::from(self.firm)]
-    }
-
-    pub async fn status(&self) -> anyhow::Result<Status> {
-        Ok(serde_json::from_slice(
-            &self.monitor.send(&Call::get("/v1/status")).await?,
-        )?)
-    }
-
-    pub async fn metrics(&self) -> Result<bytes::Bytes, Failure> {
-        self.monitor.send(&Call::get("/metrics")).await
     }
 
     /// Tries for as long as the gateway says `retry`, or says nothing.

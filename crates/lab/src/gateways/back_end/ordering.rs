@@ -7,7 +7,7 @@ use tokio::time::{sleep, timeout_at};
 
 use super::BackEnd;
 use super::api::{Call, Failure};
-use super::bodies::{Balances, Data, request};
+use super::bodies::{Balances, Data, History, request};
 use super::bulk::Bulk;
 use crate::clock::Clock;
 use crate::gateways::record::{Answer, BalanceRead, Fate};
@@ -17,15 +17,22 @@ use crate::workload::OrderKind;
 
 /// Copies and status checks come this long after the answer, so that some have a fault in between.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// Entries of history, as on one screen.
+const PAGE: usize = 20;
 
 impl BackEnd {
     pub async fn carry_out(&self, number: OrderNumber, order: Order, clock: Clock) {
         let errand = async {
             let call = request(number, &order, &self.firms);
             let bulk = self.bulk_for(&order);
-            let id = self.learn_fate(number, &call, bulk).await;
+            let answer = self.learn_fate(number, &call, bulk).await;
             for _ in 0..order.balance_reads {
                 self.read_balances(order.payer).await;
+            }
+            if let Some((_, Fate::Paid(paid))) = &answer {
+                for _ in 0..order.history_reads {
+                    self.read_history(order.payer, paid.ledger).await;
+                }
             }
             if order.duplicates > 0 || order.status_reads > 0 {
                 sleep(ASK_AGAIN_AFTER).await;
@@ -33,7 +40,7 @@ impl BackEnd {
             for _ in 0..order.duplicates {
                 self.learn_fate(number, &call, bulk).await;
             }
-            for id in (0..order.status_reads).flat_map(|_| &id) {
+            for (id, _) in (0..order.status_reads).flat_map(|_| &answer) {
                 self.learn_fate(number, &Call::get(format!("/v1/payments/{id}")), None)
                     .await;
             }
@@ -50,13 +57,13 @@ impl BackEnd {
         Some(way.get_or_init(|| Bulk::start(self.api.clone(), gather)))
     }
 
-    /// Asks until the answer is final, and records it. Returns the payment's id, unless it was refused.
+    /// Asks until the answer is final, and records it. Returns it with the payment's id, unless it was refused.
     async fn learn_fate(
         &self,
         order: OrderNumber,
         call: &Call,
         bulk: Option<&Bulk>,
-    ) -> Option<String> {
+    ) -> Option<(String, Fate)> {
         let outcome = self.insist(|| async {
             let body = match bulk {
                 Some(bulk) => bulk.send(call).await?,
@@ -83,7 +90,24 @@ impl BackEnd {
             .lock()
             .answers
             .push(Answer { order, heard, fate });
-        id
+        Some((id?, fate))
+    }
+
+    /// The customer has paid in that `ledger`.
+    async fn read_history(&self, customer: Customer, ledger: u64) {
+        let due = self.now();
+        let call = Call::get(format!(
+            "/v1/customers/{}/history?limit={PAGE}",
+            customer.id()
+        ));
+        let Ok(body) = self.insist(|| self.api.send(&call)).await else {
+            return;
+        };
+        match serde_json::from_slice::<History>(&body).is_ok_and(|it| it.is_sound(customer, ledger))
+        {
+            true => self.record.lock().history_waits.push(self.now() - due),
+            false => self.note_nonsense(&format!("a history after ledger {ledger}"), &body),
+        }
     }
 
     async fn read_balances(&self, customer: Customer) {

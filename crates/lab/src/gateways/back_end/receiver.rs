@@ -1,6 +1,5 @@
-//! Takes a gateway's webhooks, singly or in batches, and checks their signatures.
+//! Takes a gateway's webhooks, singly or in batches, and its questions of screening, and checks their signatures.
 
-use std::convert::Infallible;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
@@ -12,34 +11,58 @@ use hyper::service::service_fn;
 use hyper::{HeaderMap, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use standardwebhooks::HEADER_WEBHOOK_ID;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
 
 use super::BackEnd;
 use super::bodies::{Data, Envelope};
 use crate::gateways::record::Webhook;
+use crate::gateways::terms::SCREENING_PATH;
 
 impl BackEnd {
-    pub async fn receive_webhooks(self: Arc<Self>, listener: TcpListener) {
+    pub async fn receive_calls(self: Arc<Self>, listener: TcpListener, tls: Option<TlsAcceptor>) {
         loop {
             let Ok((stream, _)) = listener.accept().await else {
                 continue;
             };
-            let back_end = self.clone();
+            _ = stream.set_nodelay(true);
+            let (back_end, tls) = (self.clone(), tls.clone());
             tokio::spawn(async move {
-                let answer = service_fn(|call| async {
-                    let mut reply = Response::new(String::new());
-                    *reply.status_mut() = back_end.answer(call).await;
-                    Ok::<_, Infallible>(reply)
-                });
-                _ = stream.set_nodelay(true);
-                _ = http1::Builder::new()
-                    .serve_connection(TokioIo::new(stream), answer)
-                    .await;
+                match tls {
+                    Some(tls) => back_end.serve(tls.accept(stream).await.ok()?).await,
+                    None => back_end.serve(stream).await,
+                }
+                .ok()
             });
         }
     }
 
-    async fn answer(&self, call: Request<Incoming>) -> StatusCode {
+    async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> hyper::Result<()> {
+        let answer = service_fn(|call: Request<Incoming>| async move {
+            let (status, body) = match call.uri().path() {
+                SCREENING_PATH => (self.screen(call).await, r#"{"verdict":"allow"}"#),
+                _ => (self.take_webhook(call).await, ""),
+            };
+            Response::builder().status(status).body(body.to_owned())
+        });
+        (http1::Builder::new().serve_connection(TokioIo::new(stream), answer)).await
+    }
+
+    async fn screen(&self, call: Request<Incoming>) -> StatusCode {
+        let (head, body) = call.into_parts();
+        let Ok(body) = body.collect().await.map(|it| it.to_bytes()) else {
+            return StatusCode::BAD_REQUEST;
+        };
+        match self.verifier.verify(&body, &head.headers) {
+            Ok(()) => self.record.lock().screenings += 1,
+            Err(error) => self.note_nonsense(&format!("a question ({error})"), &body),
+        }
+        tokio::time::sleep(self.screening_time).await;
+        StatusCode::OK
+    }
+
+    async fn take_webhook(&self, call: Request<Incoming>) -> StatusCode {
         let ((head, body), mood) = (call.into_parts(), *self.mood.lock());
         let (Ok(body), 0) = (body.collect().await, mood.failures) else {
             return StatusCode::SERVICE_UNAVAILABLE;

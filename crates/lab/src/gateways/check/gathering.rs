@@ -38,9 +38,11 @@ impl Gathering<'_> {
     pub async fn await_rest(&self) -> anyhow::Result<u64> {
         self.premises.iter().try_for_each(Premises::check_alive)?;
         let newest = self.newest_ledger().await?;
-        let resting = self.back_ends.iter().map(async |back_end| {
+        let monitors =
+            (self.back_ends.iter()).flat_map(|it| it.monitors.iter().map(move |api| (it, api)));
+        let resting = monitors.map(async |(back_end, monitor)| {
             let is_at_rest = eventually(|| async {
-                let status = back_end.status().await?;
+                let status = monitor.status().await?;
                 let pending =
                     status.pending_payments + status.pending_deposits + status.pending_webhooks;
                 ensure!(

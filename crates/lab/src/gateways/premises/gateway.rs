@@ -15,6 +15,7 @@ use trellis_node::key_file;
 use trellis_sim::network::test_key;
 
 use super::program::{Server, output_of};
+use crate::gateways::tls::Tls;
 
 /// It follows from the firm's name, so every host can read every firm's account.
 fn seed_of(firm: &str) -> SecretKey {
@@ -40,16 +41,19 @@ pub struct Gateway {
     program: PathBuf,
     folder: PathBuf,
     pub log: PathBuf,
+    /// Of its back end's API.
+    pub url: String,
     pub server: Mutex<Server>,
 }
 
 impl Gateway {
-    pub fn new(program: PathBuf, folder: PathBuf, log: PathBuf) -> Gateway {
+    pub fn new(program: PathBuf, folder: PathBuf, log: PathBuf, url: String) -> Gateway {
         let server = Mutex::new(Server::killed_by(Signal::KILL));
         Gateway {
             program,
             folder,
             log,
+            url,
             server,
         }
     }
@@ -60,8 +64,10 @@ impl Gateway {
         network: Hash,
         firm: &str,
         config: toml::Table,
+        tls: &Tls,
     ) -> anyhow::Result<String> {
         fs::create_dir(&self.folder)?;
+        tls.write(&self.folder)?;
         key_file::write(&self.folder.join("admin.key"), &test_key(firm))?;
         let seed = seed_of(firm);
         key_file::write(&self.folder.join("seed.key"), &seed)?;
@@ -72,6 +78,18 @@ impl Gateway {
         fs::write(self.folder.join(CONFIG), config.to_string())?;
         let asked = format!("token {CONFIG} lab read customers pay desk metrics");
         Ok(self.run(&asked).await?.trim().into())
+    }
+
+    /// As the manual says: it gets a copy of the other's folder, and its own addresses, which `changes` has.
+    pub fn set_up_as_twin(&self, other: &Gateway, changes: toml::Table) -> anyhow::Result<()> {
+        fs::create_dir(&self.folder)?;
+        for file in fs::read_dir(&other.folder)? {
+            let file = file?;
+            fs::copy(file.path(), self.folder.join(file.file_name()))?;
+        }
+        let mut config: toml::Table = fs::read_to_string(self.folder.join(CONFIG))?.parse()?;
+        config.extend(changes);
+        Ok(fs::write(self.folder.join(CONFIG), config.to_string())?)
     }
 
     pub fn start(&self) -> anyhow::Result<()> {

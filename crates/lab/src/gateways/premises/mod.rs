@@ -1,4 +1,4 @@
-//! What one firm runs: its gateway, its database, and its links to other regions.
+//! What one firm runs: its gateways, its database, and its links to other regions.
 
 mod gateway;
 mod postgres;
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::runtime::Handle;
 use trellis_ledger::Hash;
 
@@ -24,22 +24,24 @@ use self::gateway::Gateway;
 use self::postgres::{Database, ROLES};
 use self::program::Server;
 use self::relay::Relay;
-use super::terms::{Firm, WEBHOOK_SECRET, desk_customer};
+use super::terms::{Firm, SCREENING_PATH, WEBHOOK_SECRET, desk_customer};
+use super::tls::{CERTIFICATE_FILE, KEY_FILE, Tls};
 use crate::plan::{Setting, firm_called, listen_at};
 use crate::workload::Gateways;
 
 /// A firm with fewer of its own also follows the nearest of other firms'.
 const LEAST_NODES: usize = 3;
+const GATEWAY_ROLES: [&str; 2] = ["gateway", "twin"];
 
 pub struct Premises {
     pub firm: Firm,
     pub name: String,
-    pub gateway: Gateway,
+    /// The first, and any twin.
+    pub gateways: Vec<Gateway>,
     pub database: Database,
-    pub api: SocketAddr,
     pub token: String,
     /// Those that it calls its partners by.
-    pub links: BTreeMap<Firm, Relay>,
+    pub links: Vec<(Firm, Relay)>,
 }
 
 /// What all firms' premises are built from.
@@ -50,6 +52,7 @@ pub struct Ground<'a> {
     pub folder: &'a Path,
     pub logs: &'a Path,
     pub postgres: Installation,
+    pub tls: Tls,
     pub link_threads: &'a Handle,
 }
 
@@ -57,9 +60,8 @@ impl Premises {
     /// Each with its role.
     pub fn servers(&self) -> impl Iterator<Item = (&str, &Mutex<Server>)> {
         let databases = ROLES.into_iter().zip(&self.database.servers);
-        [("gateway", &self.gateway.server)]
-            .into_iter()
-            .chain(databases)
+        let gateways = self.gateways.iter().map(|it| &it.server);
+        GATEWAY_ROLES.into_iter().zip(gateways).chain(databases)
     }
 
     pub fn check_alive(&self) -> anyhow::Result<()> {
@@ -75,63 +77,110 @@ impl Premises {
 }
 
 impl Ground<'_> {
-    /// Starts the firm's database, and then its gateway, whose webhooks go to `receiver`.
+    /// Starts the firm's database, and then its gateways, which call the back end at `receiver`.
     pub async fn build(&self, firm: Firm, receiver: SocketAddr) -> anyhow::Result<Premises> {
         let name = &self.gateways.firms[usize::from(firm)].name;
-        let [api, for_partners, primary, standby] = self.setting.gateway_ports(firm.into());
-        let api = SocketAddr::from((Ipv4Addr::LOCALHOST, api));
         let database = Database::start(
             self.postgres.clone(),
-            [primary, standby],
+            self.setting.database_ports(firm.into()),
             &self.gateways.postgres,
             &self.folder.join(name),
             &self.logs.join(name),
         )
         .await?;
-
         let home = firm_called(&self.setting.network, name)?;
         let (links, partners) = self.reach_partners(firm, home)?;
+        let mut settings = self.settings(firm, home, receiver)?;
+        settings["remittances"]["partners"] = partners;
+
+        let (mut gateways, mut token) = (Vec::<Gateway>::new(), String::new());
+        for (role, ports) in GATEWAY_ROLES
+            .iter()
+            .zip(self.setting.gateway_ports(firm.into()))
+        {
+            let api = SocketAddr::from((Ipv4Addr::LOCALHOST, ports[0]));
+            settings["listen"] = json!(api);
+            settings["remittances"]["listen"] = json!(listen_at(self.host_of(home), ports[1]));
+            let gateway = Gateway::new(
+                self.program()?,
+                self.folder.join(format!("{name}-{role}")),
+                self.logs.join(format!("{name}-{role}.log")),
+                self.url(api),
+            );
+            let config = toml::Table::try_from(&settings)?;
+            match gateways.first() {
+                None => {
+                    token = gateway
+                        .set_up(self.network, name, config, &self.tls)
+                        .await?
+                }
+                Some(first) => gateway.set_up_as_twin(first, config)?,
+            }
+            gateways.push(gateway);
+        }
+        gateways.iter().try_for_each(Gateway::start)?;
+        Ok(Premises {
+            firm,
+            name: name.clone(),
+            gateways,
+            database,
+            token,
+            links,
+        })
+    }
+
+    /// All of `gateway.toml` but the partners and where it listens.
+    fn settings(&self, firm: Firm, home: usize, receiver: SocketAddr) -> anyhow::Result<Value> {
         let mut settings = json!({
             "network": self.network,
-            "firm": name,
+            "firm": self.gateways.firms[usize::from(firm)].name,
             "seed_file": "seed.key",
             "allow_plain_http": true,
-            "listen": api,
-            "database": database.url(),
+            "database": self.database_url(firm)?,
             "nodes": self.nodes_for(home)?,
             "webhook": self.gateways.webhook,
             "remittances": {
-                "listen": listen_at(self.host_of(home), for_partners),
                 "certificate_file": "certificate.json",
                 "default_desk": self.gateways.desk,
-                "partners": partners,
             },
         });
-        settings["webhook"]["url"] = format!("http://{receiver}").into();
+        settings["webhook"]["url"] = self.url(receiver).into();
         settings["webhook"]["secret"] = WEBHOOK_SECRET.into();
         let desk = desk_customer(self.gateways);
         if desk.firm == firm {
             settings["remittances"]["desk_customer"] = desk.id().into();
         }
+        if self.gateways.tls {
+            settings["tls"] = json!({"certificate_file": CERTIFICATE_FILE, "key_file": KEY_FILE});
+            settings["ca_file"] = CERTIFICATE_FILE.into();
+        }
+        if self.gateways.audit_log {
+            settings["compliance"] = json!({});
+        }
+        if self.gateways.screening_ms.is_some() {
+            settings["compliance"]["screening_url"] = (self.url(receiver) + SCREENING_PATH).into();
+        }
+        Ok(settings)
+    }
 
-        let gateway = Gateway::new(
-            self.program()?,
-            self.folder.join(format!("{name}-gateway")),
-            self.logs.join(format!("{name}-gateway.log")),
-        );
-        let token = gateway
-            .set_up(self.network, name, toml::Table::try_from(settings)?)
-            .await?;
-        gateway.start()?;
-        Ok(Premises {
-            firm,
-            name: name.clone(),
-            gateway,
-            database,
-            api,
-            token,
-            links,
-        })
+    fn url(&self, address: impl std::fmt::Display) -> String {
+        let scheme = if self.gateways.tls { "https" } else { "http" };
+        format!("{scheme}://{address}")
+    }
+
+    fn database_url(&self, firm: Firm) -> std::io::Result<String> {
+        let mut ports = self.setting.database_ports(firm.into());
+        if let Some(round_trip) = self
+            .gateways
+            .database_round_trip_ms
+            .map(Duration::from_millis)
+        {
+            for port in &mut ports {
+                let link = Relay::open(self.link_threads, format!("127.0.0.1:{port}"), round_trip)?;
+                *port = link.address.port();
+            }
+        }
+        Ok(Database::url(ports))
     }
 
     /// The firm's links, and its `[remittances.partners]`.
@@ -139,17 +188,22 @@ impl Ground<'_> {
         &self,
         firm: Firm,
         home: usize,
-    ) -> anyhow::Result<(BTreeMap<Firm, Relay>, serde_json::Value)> {
-        let (mut links, mut partners) = (BTreeMap::new(), BTreeMap::new());
+    ) -> anyhow::Result<(Vec<(Firm, Relay)>, Value)> {
+        let (mut links, mut partners) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for (other, partner) in (0..).zip(&self.gateways.firms) {
             let abroad = firm_called(&self.setting.network, &partner.name)?;
-            let [_, port, ..] = self.setting.gateway_ports(usize::from(other));
-            let mut address = format!("{}:{port}", self.host_of(abroad));
-            if other != firm {
-                let link = self.link(home, abroad, address)?;
-                address = links.entry(other).or_insert(link).address.to_string();
+            for [_, port] in self.setting.gateway_ports(usize::from(other)) {
+                let mut address = format!("{}:{port}", self.host_of(abroad));
+                if other != firm {
+                    let link = self.link(home, abroad, address)?;
+                    address = link.address.to_string();
+                    links.push((other, link));
+                }
+                partners
+                    .entry(&partner.name)
+                    .or_default()
+                    .push(self.url(address));
             }
-            partners.insert(&partner.name, [format!("http://{address}")]);
         }
         Ok((links, json!(partners)))
     }

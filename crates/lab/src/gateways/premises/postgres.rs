@@ -114,9 +114,8 @@ impl Database {
         output_of(command).await.map(drop)
     }
 
-    /// With both servers.
-    pub fn url(&self) -> String {
-        let [primary, standby] = self.ports;
+    /// For both servers, at these ports of loopback.
+    pub fn url([primary, standby]: [u16; 2]) -> String {
         format!("postgres://trellis@127.0.0.1:{primary},127.0.0.1:{standby}/postgres")
     }
 
@@ -129,7 +128,7 @@ impl Database {
 
     /// Asks whichever server can be written to. Each row is a line, with `|` between its cells.
     pub async fn query(&self, sql: &str) -> anyhow::Result<String> {
-        let url = self.url() + "?target_session_attrs=read-write";
+        let url = Database::url(self.ports) + "?target_session_attrs=read-write";
         self.psql(&url, sql).await
     }
 
