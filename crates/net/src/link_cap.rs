@@ -17,6 +17,8 @@ use tokio::time::{Sleep, sleep};
 
 use crate::TokenBucket;
 
+/// A turn has what the link carries in this time, but at least a packet, and at most [`TURN_BYTES`].
+const TURN_S: f64 = 0.004;
 const TURN_BYTES: usize = 16 << 10;
 /// A packet of 1,500 bytes has this much room, and this much of the headers of IP and TCP.
 const PAYLOAD_BYTES: usize = 1_448;
@@ -28,6 +30,7 @@ const BURST: Duration = Duration::from_millis(5);
 pub struct LinkCap {
     pub inward: Direction,
     pub outward: Direction,
+    turn_bytes: usize,
 }
 
 pub struct Direction {
@@ -41,14 +44,16 @@ pub struct Direction {
 impl LinkCap {
     /// That much each way.
     pub fn new(mbit_s: f64) -> LinkCap {
+        let bytes_per_s = mbit_s * 1e6 / 8.0;
         let direction = || Direction {
-            bucket: TokenBucket::new(mbit_s * 1e6 / 8.0, BURST),
+            bucket: TokenBucket::new(bytes_per_s, BURST),
             bytes: Counter::default(),
             wait_seconds: Histogram::new(exponential_buckets(0.001, 4.0, 6)),
         };
         LinkCap {
             inward: direction(),
             outward: direction(),
+            turn_bytes: ((bytes_per_s * TURN_S) as usize).clamp(PAYLOAD_BYTES, TURN_BYTES),
         }
     }
 }
@@ -110,7 +115,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Capped<S> {
         };
         if this.arriving.is_empty() {
             let mut room = [std::mem::MaybeUninit::uninit(); TURN_BYTES];
-            let mut read = ReadBuf::uninit(&mut room);
+            let mut read = ReadBuf::uninit(&mut room[..cap.turn_bytes]);
             ready!(Pin::new(&mut this.stream).poll_read(context, &mut read))?;
             this.arriving.extend_from_slice(read.filled());
             this.arrival = cap.inward.queue(this.arriving.len());
@@ -133,7 +138,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Capped<S> {
             return Pin::new(&mut this.stream).poll_write(context, bytes);
         };
         if this.granted_bytes == 0 {
-            this.granted_bytes = bytes.len().min(TURN_BYTES);
+            this.granted_bytes = bytes.len().min(cap.turn_bytes);
             this.departure = cap.outward.queue(this.granted_bytes);
         }
         ready!(this.departure.poll_end(context));
@@ -225,6 +230,6 @@ mod tests {
         sleep(Duration::from_secs(1)).await;
         let (near, far) = connect(&cap);
         let took_s = carry(far, near, 100).await;
-        assert!((0.15..0.18).contains(&took_s), "{took_s} s");
+        assert!((0.035..0.045).contains(&took_s), "{took_s} s");
     }
 }

@@ -42,9 +42,10 @@ impl NodeSpending {
             let named = rates.iter().filter(|it| it.0.starts_with(prefix));
             named.fold(0.0, |sum, it| sum + it.1)
         };
+        // A peer's message counts whole as soon as it begins, which on a full link can be long before it has come.
         let mbit_s = |way, of_peers| {
-            let bytes = sum(&format!("trellis_link_{way}_bytes")).max(sum(of_peers));
-            bytes * 8.0 / 1e6
+            let capped = rates.get(&format!("trellis_link_{way}_bytes_total"));
+            capped.copied().unwrap_or(sum(of_peers)) * 8.0 / 1e6
         };
         let wait_s = |way| {
             let of = |part| sum(&format!("trellis_link_{way}_wait_seconds_{part}"));
