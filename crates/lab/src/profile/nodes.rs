@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use super::quantile;
+use super::quantile::quantile;
 use crate::measure::NodeSpending;
 
 /// A link is full when the bytes that cross it wait this long on average.

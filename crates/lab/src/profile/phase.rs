@@ -6,14 +6,13 @@ use std::ops::Range;
 use serde::Serialize;
 use trellis_ledger::trust::Roster;
 
-use super::arrivals::stride;
 use super::limit::{least_ms, one_way_ms};
 use super::nodes::{Cause, typical};
-use super::{Machine, quantile};
+use super::quantile::quantile;
 use crate::gateways::GatewaySpending;
 use crate::measure::NodeSpending;
 use crate::plan::Setting;
-use crate::run::{LedgerDigest, Summary};
+use crate::run::{Arrivals, LedgerDigest, Machine, Summary};
 
 /// Half of the nodes, 90% of them, and the last.
 const SHARES: [f64; 3] = [0.5, 0.9, 1.0];
@@ -86,7 +85,7 @@ impl Sources<'_> {
                 tiers: self.tiers(number),
                 ..PhaseProfile::default()
             };
-            let stride = stride(self.setting) as usize;
+            let stride = Arrivals::stride(self.setting) as usize;
             let sample = Vec::from_iter(ledgers.into_iter().filter(|it| it % stride == 0));
             self.add_limits(&mut profile, &sample, &limits);
             let last = self.add_arrivals(&mut profile, &sample);

@@ -3,8 +3,10 @@
 //! A host prepares its [`Site`], keeps its nodes in a [`Supervisor`], may [`carry`] a share of the load, and hands back a
 //! [`Summary`], from which the verdict is drawn.
 
+mod arrivals;
 mod clients;
 mod editor;
+mod machine;
 mod operator;
 mod ports;
 mod site;
@@ -16,8 +18,10 @@ use anyhow::bail;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
+pub use arrivals::Arrivals;
 pub use clients::{carry, load_of};
 pub use editor::EditOutcome;
+pub use machine::Machine;
 pub use ports::Ports;
 pub use site::Site;
 pub use summary::{ClientSummary, LedgerDigest, Summary};
@@ -27,7 +31,6 @@ use crate::catch_up::await_arrival;
 use crate::clock::Clock;
 use crate::gateways::Scheme;
 use crate::plan::Setting;
-use crate::profile::watch_machine;
 use crate::record::Record;
 
 /// One host's part of the run: its nodes' faults and meters, and its share of the load, if it has one.
@@ -90,7 +93,7 @@ pub async fn play(
         Ok(tokio::join!(
             supervisor.inject_faults(clock, from_s.unwrap_or(0.0)),
             supervisor.measure(clock, setting),
-            watch_machine(&setting.workload, clock),
+            machine::watch_machine(&setting.workload, clock),
             arrival,
             edits
         ))

@@ -13,14 +13,13 @@ use serde::{Deserialize, Serialize};
 use trellis_ledger::Hash;
 use trellis_ledger::trust::{NamedQuorumSet, Roster};
 
-use super::EditOutcome;
 use super::supervisor::Troubles;
+use super::{Arrivals, EditOutcome, Machine};
 use crate::catch_up::Arrival;
 use crate::check::{Closed, Findings, Sighting};
 use crate::columns::{self, Row};
 use crate::gateways;
 use crate::measure::{SlowPayment, Tally, Usage};
-use crate::profile::{Arrivals, Machine};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Summary {

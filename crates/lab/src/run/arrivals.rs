@@ -21,17 +21,17 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Arrivals {
     #[serde(with = "columns::by_key")]
-    pub(super) by_node: BTreeMap<usize, Vec<Sighting>>,
+    by_node: BTreeMap<usize, Vec<Sighting>>,
     /// When the host stopped following.
-    pub(super) until_ms: u64,
-}
-
-/// The ledgers that are timed are the multiples of this.
-pub(super) fn stride(setting: &Setting) -> u64 {
-    (setting.workload.duration_s() / UNSAMPLED_S).ceil() as u64
+    until_ms: u64,
 }
 
 impl Arrivals {
+    /// The ledgers that are timed are the multiples of this.
+    pub fn stride(setting: &Setting) -> u64 {
+        (setting.workload.duration_s() / UNSAMPLED_S).ceil() as u64
+    }
+
     /// Follows the host's nodes for as long as `work` lasts.
     pub async fn during<T>(
         &mut self,
@@ -57,7 +57,7 @@ impl Arrivals {
     }
 
     /// For each node, in ms into the run. One that never had the ledger counts as having it when the host stopped following.
-    pub(super) fn of_ledger(&self, sequence: u64) -> impl Iterator<Item = (usize, u64)> {
+    pub fn of_ledger(&self, sequence: u64) -> impl Iterator<Item = (usize, u64)> {
         self.by_node.iter().map(move |(node, seen)| {
             let first = seen.get(seen.partition_point(|it| it.1 < sequence));
             (*node, first.map_or(self.until_ms, |it| it.0))
@@ -71,7 +71,7 @@ async fn follow(
     clock: Clock,
     seen: &mut Vec<Sighting>,
 ) -> Result<Infallible, ClientError> {
-    let (client, stride) = (Client::new(&setting.url(node))?, stride(setting));
+    let (client, stride) = (Client::new(&setting.url(node))?, Arrivals::stride(setting));
     let mut ledgers = client.stream_ledgers(None).await?;
     loop {
         let sequence = (ledgers.next().await?.as_of).saturating_sub(setting.first_ledger());
