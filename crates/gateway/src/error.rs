@@ -23,6 +23,9 @@ pub struct ApiError {
     pub unpaid: bool,
     /// What is wrong and what to do about it, for people.
     pub message: String,
+    /// For the header `Retry-After`, which is 1 at least.
+    #[serde(skip)]
+    pub retry_after_s: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -129,6 +132,7 @@ impl ErrorCode {
             retry: self.leaves_open() || matches!(self, Self::Unauthorized | Self::Forbidden),
             unpaid: false,
             message,
+            retry_after_s: 0,
         }
     }
 }

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, FromRequest, Request};
-use axum::http::StatusCode;
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::request::Parts;
+use axum::http::{HeaderName, HeaderValue, StatusCode};
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::{Extension, Json, Router};
 use serde::de::DeserializeOwned;
@@ -173,11 +173,18 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for InBody<T> {
     }
 }
 
+impl ApiError {
+    pub fn retry_after(&self) -> Option<[(HeaderName, HeaderValue); 1]> {
+        let seconds = u16::from(self.retry_after_s.max(1));
+        self.retry.then(|| [(RETRY_AFTER, seconds.into())])
+    }
+}
+
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let status =
             StatusCode::from_u16(self.code.http_status()).unwrap_or(StatusCode::BAD_REQUEST);
-        let retry = self.retry.then_some([(RETRY_AFTER, "1")]);
+        let retry = self.retry_after();
         // Basic, so that a browser asks for the token.
         let challenge = (self.code == ErrorCode::Unauthorized).then_some(AppendHeaders([
             (WWW_AUTHENTICATE, "Bearer"),

@@ -10,6 +10,7 @@
 //! | module | does |
 //! | --- | --- |
 //! | `api` | The firm's REST API, and the back office's pages |
+//! | `door` | Lets in no more than the gateway can carry, and refuses the rest before any work is done for it |
 //! | `orders` | Takes each decision of the API to the writer, past the screening service, and gives its answer |
 //! | `intake` | Decides requests in groups, and answers each once its append is posted |
 //! | `submitter` | Sends appends and sweeps to nodes |
@@ -49,6 +50,7 @@ mod certificates;
 mod clock;
 pub mod config;
 mod database;
+mod door;
 mod error;
 mod expiry;
 pub mod firm_name;

@@ -6,10 +6,13 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
+use crate::door::DoorMetrics;
+
 pub struct Metrics {
     registry: Registry,
     /// By HTTP status.
     pub replies: Family<[(&'static str, u16); 1], Counter>,
+    pub door: DoorMetrics,
     pub payments_signed: Counter,
     pub payments_resent: Counter,
     pub appends_given_up: Counter,
@@ -58,6 +61,7 @@ impl Metrics {
                 "Replies of the firm's API",
                 Family::default(),
             ),
+            door: DoorMetrics::new(all),
             payments_signed: add(
                 all,
                 "payments_signed",

@@ -20,6 +20,7 @@ use crate::books::{Books, Owner};
 use crate::certificates::Certificates;
 use crate::config::{Config, read_file};
 use crate::database::{Database, DatabaseError};
+use crate::door::Door;
 use crate::expiry::end_expired;
 use crate::follower::{Follower, Vouching};
 use crate::forgotten_keys::ForgottenKeys;
@@ -346,7 +347,12 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
     let forgotten = ForgottenKeys::new(config, books, intake, nodes)?;
     tasks.spawn(forgotten.clone().check_later());
 
+    let door = Door::new(metrics.door.clone());
+    let ledgers = books.clone();
+    tasks.spawn(door.clone().keep(move || ledgers.is_stalled()));
+
     let api = Api {
+        door,
         forgotten,
         payouts,
         treasury,

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::DefaultBodyLimit;
+use axum::response::{IntoResponse, Response};
 use futures_util::future::join_all;
 use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use utoipa::ToSchema;
@@ -15,10 +16,12 @@ use utoipa_axum::routes;
 use trellis_books::Credential;
 
 use super::audited::Audited;
+use super::entrance::{REQUEST_BYTES, kind_of};
 use super::extract::{Caller, IdempotencyKey, InQuery};
 use super::payments::Wait;
-use super::state::{Api, Reply, Routes, Shared};
+use super::state::{Api, Routes, Shared};
 use crate::config::Scope;
+use crate::door::Kind;
 use crate::error::{ApiError, ErrorCode};
 use crate::http::InBody;
 use crate::model::{Payment, PaymentRequest, RemittanceRequest};
@@ -30,9 +33,8 @@ const MAX_BODY_BYTES: usize = 4 << 20;
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BulkOrders {
-    #[schema(max_items = 1_000)]
-    #[serde(deserialize_with = "with_named_fields")]
-    orders: Vec<BulkOrder>,
+    #[schema(max_items = 1_000, value_type = Vec<BulkOrder>)]
+    orders: Vec<Box<RawValue>>,
 }
 
 /// It has either a `payment` or a `remittance`.
@@ -56,27 +58,36 @@ pub struct BulkAnswers {
 struct BulkAnswer {
     key: String,
     #[serde(skip_serializing_if = "Option::is_none")]
-    payment: Option<Payment>,
+    payment: Option<Box<Payment>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<ApiError>,
 }
 
-/// serde would also fill an object's fields from an array, in their order, and so guess who pays whom.
-fn with_named_fields<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<BulkOrder>, D::Error> {
-    let read = |text: &str| {
-        let order = serde_json::from_str(text)?;
+/// As much of an order as the door needs. One that waits there stays text, which takes far less memory.
+struct Label {
+    key: String,
+    kind: Kind,
+}
+
+impl Label {
+    /// It fails unless all of the order is well formed.
+    fn read(api: &Api, text: &str) -> serde_json::Result<Label> {
+        let order: BulkOrder = serde_json::from_str(text)?;
+        // serde would also fill an object's fields from an array, in their order, and so guess who pays whom.
         if text.contains('[') && has_array_for_object(&text.parse()?, &json!(order)) {
             return Err(serde_json::Error::custom(
                 "it has an array in the place of an object",
             ));
         }
-        Ok::<BulkOrder, _>(order)
-    };
-    let texts = Vec::<Box<RawValue>>::deserialize(field)?;
-    let orders = texts.iter().enumerate().map(|(place, text)| {
-        read(text.get()).map_err(|error| D::Error::custom(format!("order {}: {error}", place + 1)))
-    });
-    orders.collect()
+        Ok(Label {
+            key: order.key,
+            kind: (order.remittance).map_or(Kind::Payment, |it| kind_of(api, it)),
+        })
+    }
+
+    fn key(&self) -> &str {
+        &self.key
+    }
 }
 
 fn has_array_for_object(given: &Value, read: &Value) -> bool {
@@ -107,37 +118,66 @@ pub async fn create_orders(
     api: Shared,
     caller: Caller,
     InQuery(wait): InQuery<Wait>,
-    InBody(BulkOrders { orders }): InBody<BulkOrders>,
-) -> Reply<BulkAnswers> {
+    InBody(BulkOrders { orders: texts }): InBody<BulkOrders>,
+) -> Result<Response, ApiError> {
     caller.needs(Scope::Pay)?;
-    if orders.len() > MAX_ORDERS {
+    if texts.len() > MAX_ORDERS {
         return Err(
             ErrorCode::BadRequest.because(format!("a request has at most {MAX_ORDERS} orders"))
         );
     }
     let (api, token, wait) = (&**api, &caller.token, wait.duration());
-    let answers = orders.into_iter().map(|order| async move {
-        let key = order.key.clone();
-        let (payment, error) = match carry_out(api, token, order, wait).await {
-            Ok(payment) => (Some(payment), None),
-            Err(error) => (None, Some(error)),
-        };
-        BulkAnswer {
-            key,
-            payment,
-            error,
-        }
+    let labels = (1..).zip(&texts).map(|(number, text)| {
+        let wrong = |error| ErrorCode::BadRequest.because(format!("order {number}: {error}"));
+        Label::read(api, text.get()).map_err(wrong)
     });
+    let labels = labels.collect::<Result<Vec<_>, _>>()?;
+    let bytes = REQUEST_BYTES + texts.iter().map(|it| 2 * it.get().len()).sum::<usize>();
+    (api.door)
+        .hold_if_early(labels.iter().map(Label::key), bytes)
+        .await;
+    let answers =
+        (labels.into_iter().zip(texts)).map(|(label, text)| answer(api, token, label, text, wait));
     let answers = join_all(answers).await;
-    Ok(Json(BulkAnswers { answers }))
+    let errors = answers.iter().filter_map(|it| it.error.as_ref());
+    let latest = errors
+        .filter(|it| it.retry)
+        .max_by_key(|it| it.retry_after_s);
+    let retry_after = latest.and_then(ApiError::retry_after);
+    Ok((retry_after, Json(BulkAnswers { answers })).into_response())
+}
+
+async fn answer(
+    api: &Api,
+    token: &Credential,
+    Label { key, kind }: Label,
+    text: Box<RawValue>,
+    wait: Duration,
+) -> BulkAnswer {
+    let outcome = async {
+        let pass = api.door.enter(kind, Some(&key)).await?;
+        let outcome = Box::pin(carry_out(api, token, &text, wait)).await;
+        pass.leave(outcome.as_ref().err());
+        outcome.map(Box::new)
+    };
+    let (payment, error) = match outcome.await {
+        Ok(payment) => (Some(payment), None),
+        Err(error) => (None, Some(error)),
+    };
+    BulkAnswer {
+        key,
+        payment,
+        error,
+    }
 }
 
 async fn carry_out(
     api: &Api,
     token: &Credential,
-    order: BulkOrder,
+    text: &RawValue,
     wait: Duration,
 ) -> Result<Payment, ApiError> {
+    let order: BulkOrder = serde_json::from_str(text.get()).expect("its label has been read");
     let key = &*order.key;
     IdempotencyKey::check(key)?;
     let audited = |action| Audited {

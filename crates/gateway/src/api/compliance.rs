@@ -1,7 +1,7 @@
 //! Reviews, blocks and limits, and the audit log.
 
 use axum::Json;
-use axum::body::{Body, to_bytes};
+use axum::body::Body;
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
@@ -17,8 +17,8 @@ use super::state::{Reply, Routes, Shared, find};
 use crate::books::AuditFilter;
 use crate::books::Books;
 use crate::config::Scope;
-use crate::error::{ApiError, ErrorCode};
-use crate::http::{InBody, MAX_BODY_BYTES, REPLY_TIME};
+use crate::error::ApiError;
+use crate::http::InBody;
 use crate::model::{
     AuditCheck, AuditPage, Controls, ControlsChange, Review, ReviewDecision, ReviewPage,
     ReviewState,
@@ -55,10 +55,7 @@ pub async fn audit_changes(
         super::payouts::PATH => (Body::empty(), Some(body)),
         _ => (body, None),
     };
-    let body = tokio::time::timeout(REPLY_TIME, to_bytes(body, MAX_BODY_BYTES)).await;
-    let body = body
-        .map_err(|_| ErrorCode::TryLater.because("the request's body took too long to arrive"))?;
-    let body = body.map_err(|error| ErrorCode::BadRequest.because(error))?;
+    let body = super::entrance::read_body(body).await?;
     let action = format!("{} {}", parts.method, parts.uri);
     let form = is_form.then(|| forms::as_logged(&body));
     let key = match &form {

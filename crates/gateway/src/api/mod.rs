@@ -11,6 +11,7 @@ mod customers;
 mod directory;
 mod directory_pages;
 mod downloads;
+mod entrance;
 mod entry_pages;
 mod events;
 mod extract;
@@ -137,12 +138,19 @@ async fn around(api: Shared, request: Request, next: Next) -> Response {
     let (is_form, reader) = (forms::is_posted(&request), layout::Reader::of(&request));
     let state = api.clone();
     let answering = async move {
-        match request.uri().path() {
-            bulk::PATH => next.run(request).await,
-            _ => compliance::audit_changes(state, request, next)
-                .await
-                .into_response(),
+        if request.uri().path() == bulk::PATH {
+            return next.run(request).await;
         }
+        let (request, pass) = match entrance::admit(&state, request).await {
+            Ok(admitted) => admitted,
+            Err(refusal) => return refusal.into_response(),
+        };
+        let response = compliance::audit_changes(state, request, next).await;
+        let response = response.into_response();
+        if let Some(pass) = pass {
+            pass.leave(response.extensions().get());
+        }
+        response
     };
     let response = match is_form {
         true => forms::finish(Box::pin(answering)).await,

@@ -11,6 +11,7 @@ use utoipa_axum::router::OpenApiRouter;
 use super::probe::Probe;
 use crate::books::Books;
 use crate::certificates::Certificates;
+use crate::door::Door;
 use crate::error::{ApiError, ErrorCode};
 use crate::follower::Vouching;
 use crate::forgotten_keys::ForgottenKeys;
@@ -29,6 +30,7 @@ use crate::typed::trimmed;
 pub struct Api {
     pub firm: String,
     pub policy: InForce,
+    pub door: Arc<Door>,
     pub books: Arc<Books>,
     pub intake: Intake,
     pub orders: Arc<Orders>,

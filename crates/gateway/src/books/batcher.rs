@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
 use crate::database;
+use crate::door::Rounds;
 use crate::error::{ApiError, Reply};
 
 const MOST_AT_ONCE: usize = 4_096;
@@ -23,9 +24,9 @@ impl<T: Send + 'static, R: Send + 'static> Batcher<T, R> {
     {
         let (sender, mut queue) = mpsc::unbounded_channel::<(T, oneshot::Sender<Reply<R>>)>();
         tokio::spawn(async move {
-            let mut group = Vec::new();
+            let (mut group, mut rounds) = (Vec::new(), Rounds::new());
             while queue.recv_many(&mut group, MOST_AT_ONCE).await > 0 {
-                let gap = sleep(GAP);
+                let began = Instant::now();
                 let waiting = group.drain(..).filter(|(_, reply)| !reply.is_closed());
                 let (items, replies): (Vec<_>, Vec<_>) = waiting.unzip();
                 let replies = replies.into_iter();
@@ -35,7 +36,8 @@ impl<T: Send + 'static, R: Send + 'static> Batcher<T, R> {
                         .for_each(|(to, it)| _ = to.send(Ok(it))),
                     Err(error) => replies.for_each(|to| _ = to.send(Err(error.clone()))),
                 }
-                gap.await;
+                rounds.note_end(began);
+                sleep_until(began + GAP).await;
             }
         });
         Batcher(sender)

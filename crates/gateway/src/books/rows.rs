@@ -17,6 +17,11 @@ impl Books {
         self.lookups.look(find).await
     }
 
+    /// Whether no ledger has closed for 3 s. The network may only be resting.
+    pub fn is_stalled(&self) -> bool {
+        crate::clock::now_ms().saturating_sub(self.working.head().close_time_ms) > 3_000
+    }
+
     /// The answer under `id` once it is not pending, or as it is at the `deadline`.
     pub async fn settled(&self, id: Id, deadline: Instant) -> Result<Option<Answered>, ApiError> {
         loop {

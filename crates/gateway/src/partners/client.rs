@@ -19,6 +19,7 @@ use super::offer::{Acceptance, Beneficiary, Offer};
 use super::quote::{DeskQuote, PriceList, Wanted};
 use super::treasury::{TreasuryNotice, TreasuryReport};
 use crate::books::{Books, Recalled, Sought};
+use crate::door::REMITTANCES_AT_ONCE;
 use crate::error::{ApiError, ErrorCode};
 use crate::http::REPLY_TIME;
 use crate::ivms101::Person;
@@ -41,8 +42,6 @@ const PATIENT: Lane = Lane {
 };
 /// The offers of one append come within about this time, so the first waits for the rest.
 const BURST_TIME: Duration = Duration::from_millis(1);
-/// To or through one partner. The account has room for 32,768, so two partners that hang leave a quarter to the others.
-const REMITTANCES_AT_ONCE: usize = 12_288;
 /// While a partner takes longer than this over an offer, another party's authorization of the same transfer may lapse.
 const SLOW_OFFER: Duration = Duration::from_millis(AUTHORIZATION_MS * 3 / 4);
 const SLOW_MEMORY: Duration = Duration::from_secs(600);

@@ -30,8 +30,7 @@ pub const SILENCE: Duration = REPLY_TIME;
 /// A copy that finds it open counts from when it was decided, and waits at least this long. That time is the last ledger's,
 /// which on a resting network is seconds too early.
 const LEAST_SILENCE: Duration = Duration::from_secs(2);
-/// A network that has closed no ledger for this long is stalled, or rests. One that rests takes a cancellation well within [`LAST_CHANCE`].
-const STALLED_AFTER_MS: u64 = 3_000;
+/// A network that only rests takes a cancellation well within this time.
 const LAST_CHANCE: Duration = Duration::from_secs(3);
 const CANCELLING_PAUSE: Duration = Duration::from_millis(500);
 /// After this long, a paid remittance looks for its payee's description in the books, where a recall may have put it.
@@ -274,8 +273,7 @@ impl Remittances {
 
     /// The request has waited already. If no ledger has closed meanwhile, its reply does not wait as long again.
     async fn cancel_for_a_reply(&self, cancellation: Cancellation) -> Reply<()> {
-        let closed_ms = self.books.working.head().close_time_ms;
-        let is_stalled = now_ms().saturating_sub(closed_ms) > STALLED_AFTER_MS;
+        let is_stalled = self.books.is_stalled();
         let patience = if is_stalled { LAST_CHANCE } else { REPLY_TIME };
         let cancelled = timeout(patience, tokio::spawn(self.cancel(cancellation))).await;
         (cancelled.map_err(|_| undecided())?).expect("asking does not panic")
