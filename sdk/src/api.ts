@@ -8,7 +8,9 @@ export type Outcome =
   | { status: "rejected"; rejection: { reason: string; input?: number }; message: string }
   | { status: "expired" };
 
-export type Answer = { id: Hex; as_of: number | null } & (Outcome | { status: "pending" | "unknown" | "try_later" });
+export type Answer = { id: Hex; as_of: number | null } & (
+  Outcome | { status: "pending" | "unknown" } | { status: "try_later"; reason?: string }
+);
 
 export interface ApiError {
   code: string;

@@ -102,6 +102,7 @@ export class Courier {
   }
 
   async #offer(node: Node, open: Set<Parcel>, isRetry: boolean): Promise<void> {
+    node.checkPause(isRetry);
     const [parcels, weighed] = [[...open], new Map<Parcel, Promise<void>>()];
     const read = async (reply: Response) => {
       for await (const line of lines(reply)) {
@@ -114,6 +115,8 @@ export class Courier {
           parcel?.refusals.set(node.url, new Refusal(error));
         } else if (answer?.status === "unknown") {
           parcel?.unknownAt.add(node.url);
+        } else if (answer?.status === "try_later" && answer.reason === "overloaded") {
+          node.noteOverload(isRetry);
         }
       }
     };

@@ -12,6 +12,9 @@ const MAX_REPLY_BYTES = 64 << 20;
 /** How long a read looks for a node that is not stalled. */
 const SECOND_OPINION_MS = 2_000;
 
+/** How long a node that has said that it is overloaded gets no such payments. Refusing them would take all of its time. */
+const PAUSE_MS = 100;
+
 /** A node's refusal of a request. */
 export class Refusal extends Error {
   readonly code: string;
@@ -32,9 +35,13 @@ export function sleep(ms: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, ms));
 }
 
-/** The newest ledger that one node has shown. It is only that node's word, so it is held against no other. */
+/** What one node has said. It is only that node's word, so it is held against no other. */
 interface Seen {
+  /** The newest that it has shown. */
   ledger: number;
+  /** When it last had no room for a first try, and when for any payment. */
+  firstRefusedMs?: number;
+  refusedMs?: number;
 }
 
 /** What all of a connection's requests share. */
@@ -55,6 +62,19 @@ export class Node {
   /** Later requests take no answer from before `ledger`, so a node that is put back from a snapshot says "try later". */
   noteLedger(ledger: number | null | undefined): void {
     if (Number.isSafeInteger(ledger)) this.seen.ledger = Math.max(this.seen.ledger, ledger!);
+  }
+
+  /** A node that has no room for retries may still have some for first tries, but not the other way round. */
+  noteOverload(wasRetry: boolean): void {
+    this.seen.refusedMs = performance.now();
+    if (!wasRetry) this.seen.firstRefusedMs = this.seen.refusedMs;
+  }
+
+  /** Fails as the node would, for a moment after it has refused such a payment. */
+  checkPause(isRetry: boolean): void {
+    if (performance.now() < ((isRetry ? this.seen.refusedMs : this.seen.firstRefusedMs) ?? -Infinity) + PAUSE_MS) {
+      throw new Refusal({ code: "try_later", retry: true, message: "this node is overloaded; try again shortly" });
+    }
   }
 
   /** The same node, with requests that also end when `signal` aborts. */

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Sleep, sleep};
 
 use crate::frames::FrameScanner;
 use crate::read_limit::{ReadLimit, Reservation};
@@ -39,6 +40,8 @@ pub struct Connection {
     /// While each turn leaves bytes unread: when the last did, and for how long they have.
     behind: Mutex<Option<(Instant, Duration)>>,
     is_ended: AtomicBool,
+    /// How long it is to be left unread, from when it is next read.
+    rest: Mutex<Option<Duration>>,
     unadmitted_requests: Arc<Semaphore>,
 }
 
@@ -64,6 +67,7 @@ impl Connection {
             bytes_this_turn: 0.into(),
             behind: Mutex::default(),
             is_ended: false.into(),
+            rest: Mutex::default(),
             unadmitted_requests: Arc::new(Semaphore::new(MAX_UNADMITTED_REQUESTS)),
         }
     }
@@ -118,6 +122,11 @@ impl Connection {
         poll
     }
 
+    /// Nothing is read for that long, so TCP slows its sender. Replies still leave.
+    pub fn rest(&self, time: Duration) {
+        *self.rest.lock() = Some(time);
+    }
+
     /// Nothing more is read, and requests under way get no reply.
     pub fn end(&self) {
         self.is_ended.store(true, Ordering::Relaxed);
@@ -135,6 +144,7 @@ pub struct MeteredStream<S> {
     first_bytes: usize,
     bytes_read: usize,
     reservation: Option<Reservation>,
+    resting: Option<Pin<Box<Sleep>>>,
     frames: FrameScanner,
 }
 
@@ -146,8 +156,22 @@ impl<S> MeteredStream<S> {
             first_bytes,
             bytes_read: 0,
             reservation: None,
+            resting: None,
             frames: FrameScanner::default(),
         }
+    }
+
+    /// Rests that are asked for during one do not lengthen it.
+    fn poll_rest(&mut self, context: &mut Context) -> Poll<()> {
+        let asked = self.connection.rest.lock().take();
+        if self.resting.is_none() {
+            self.resting = asked.map(|time| Box::pin(sleep(time)));
+        }
+        if let Some(resting) = &mut self.resting {
+            ready!(self.connection.note_wait(resting.as_mut().poll(context)));
+        }
+        self.resting = None;
+        Poll::Ready(())
     }
 
     /// Ready once `limit` lets this connection read up to `bytes`.
@@ -180,6 +204,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
         if self.connection.is_ended.load(Ordering::Relaxed) {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
+        ready!(self.poll_rest(context));
         let sender = self.connection.sender.lock().clone();
         let cheap = self.frames.cheap_bytes_ahead().min(MAX_TURN_BYTES as u64) as usize;
         let (limit, turn_bytes) = match &sender {
@@ -252,6 +277,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredStream<S> {
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::AsyncReadExt;
+
     use std::task::Waker;
 
     use tokio::io::AsyncWriteExt;
@@ -285,5 +312,17 @@ mod tests {
         );
         connection.end();
         assert!(turn().is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_is_unread_while_it_rests_and_read_again_afterward() {
+        let connection = Arc::new(Connection::new(ReadLimit::new(0).into()));
+        let mut stream = MeteredStream::new(&b"GET"[..], connection.clone(), 512);
+        let (began, rest) = (tokio::time::Instant::now(), Duration::from_millis(100));
+        connection.rest(rest);
+        for _ in 0..2 {
+            stream.read_u8().await.unwrap();
+            assert_eq!(began.elapsed(), rest);
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{Hash, Payment};
-use trellis_replica::Answer;
+use trellis_replica::{Answer, TryLater};
 
 use crate::clients::spend_spare_output;
 use crate::oracle::Verdict;
@@ -11,6 +11,7 @@ use crate::rng::SeededRng;
 use crate::world::World;
 
 const FIRST_BACKOFF_MS: u64 = 250;
+const PAUSE_MS: u64 = 100;
 /// A payment expires after this long, and its client then gives up.
 const LIFETIME_MS: u64 = 120_000;
 
@@ -24,6 +25,10 @@ pub struct Load {
     pub avoid_ms: u64,
     /// Whether clients say that they are trying again also when they have had no answer at all, as the lab's do.
     pub declares_retries: bool,
+    /// Whether they spare a machine for a moment after it has said that it is overloaded, as the shipped clients do.
+    pub pauses: bool,
+    /// By machine, until when first tries are kept back, and until when retries are.
+    paused_until_ms: Vec<[u64; 2]>,
     /// By machine.
     shares: Vec<u64>,
     avoided_until_ms: Vec<u64>,
@@ -43,8 +48,15 @@ struct Client {
     /// Where it was last sent, and whether that machine has said to try later.
     machine: usize,
     was_put_off: bool,
+    tried_ms: u64,
     retry_ms: u64,
     backoff_ms: u64,
+}
+
+impl Client {
+    fn is_retrying(&self) -> bool {
+        self.tried_ms > self.since_ms
+    }
 }
 
 #[derive(Default)]
@@ -112,6 +124,8 @@ impl Load {
             patience_ms: 5_000,
             avoid_ms: 10_000,
             declares_retries: false,
+            pauses: false,
+            paused_until_ms: vec![[0; 2]; shares.len()],
             avoided_until_ms: vec![0; shares.len()],
             shares,
             rng: SeededRng::new(seed),
@@ -180,6 +194,7 @@ impl Load {
             since_ms: world.now_ms(),
             machine: 0,
             was_put_off: false,
+            tried_ms: 0,
             retry_ms: 0,
             backoff_ms: FIRST_BACKOFF_MS,
         };
@@ -195,7 +210,11 @@ impl Load {
             return self.end(id);
         }
         (client.machine, client.was_put_off) = (machine, false);
+        client.tried_ms = world.now_ms();
         *self.outcome.tries.entry(machine).or_default() += 1;
+        if world.now_ms() < self.paused_until_ms[machine][usize::from(client.is_retrying())] {
+            return self.put_off(world.now_ms(), id);
+        }
         world.submit(machine, client.payment.clone());
         self.retry_at(id, world.now_ms() + self.patience_ms);
     }
@@ -236,12 +255,21 @@ impl Load {
             // The machine of an earlier try may answer as well.
             _ if client.was_put_off => {}
             _ => {
-                client.was_put_off = true;
-                let retry_ms = at_ms + client.backoff_ms;
-                client.backoff_ms = self.patience_ms.min(2 * client.backoff_ms);
-                self.retry_at(id, retry_ms);
+                if self.pauses && answer == Answer::TryLater(TryLater::Overloaded) {
+                    let from = usize::from(client.is_retrying());
+                    self.paused_until_ms[client.machine][from..].fill(at_ms + PAUSE_MS);
+                }
+                self.put_off(at_ms, id);
             }
         }
+    }
+
+    fn put_off(&mut self, at_ms: u64, id: Hash) {
+        let client = self.waiting.get_mut(&id).expect("its client waits");
+        client.was_put_off = true;
+        let retry_ms = at_ms + client.backoff_ms;
+        client.backoff_ms = self.patience_ms.min(2 * client.backoff_ms);
+        self.retry_at(id, retry_ms);
     }
 
     fn retry_at(&mut self, id: Hash, retry_ms: u64) {

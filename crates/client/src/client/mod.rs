@@ -1,6 +1,7 @@
 //! A client of one node, over HTTP/2. It never retries: only the caller knows which node to try next.
 
 mod lines;
+mod pause;
 mod routes;
 mod transport;
 mod trust;

@@ -14,6 +14,7 @@ use hyper::{Method, Request, Response, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use parking_lot::{Mutex, MutexGuard};
 use rustls::RootCertStore;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde::Serialize;
@@ -151,6 +152,8 @@ struct Shared {
     timeout: Duration,
     http: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
     last_ledger: AtomicU64,
+    /// Until when first tries are kept back, and until when retries are.
+    paused_until: Mutex<[Option<Instant>; 2]>,
 }
 
 impl Client {
@@ -202,6 +205,7 @@ impl Client {
             timeout: options.timeout,
             http,
             last_ledger: AtomicU64::new(0),
+            paused_until: Mutex::default(),
         });
         Ok(Client {
             shared,
@@ -261,6 +265,10 @@ impl Client {
 
     pub(crate) fn note_ledger(&self, ledger: u64) {
         self.shared.last_ledger.fetch_max(ledger, Ordering::Relaxed);
+    }
+
+    pub(super) fn paused_until(&self) -> MutexGuard<'_, [Option<Instant>; 2]> {
+        self.shared.paused_until.lock()
     }
 
     fn min_ledger(&self) -> Option<u64> {

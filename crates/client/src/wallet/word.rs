@@ -5,7 +5,7 @@ use std::time::Duration;
 use trellis_ledger::{Hash, Payment};
 
 use super::Outcome;
-use crate::api::{ErrorCode, OutputStatus, PaymentStatus};
+use crate::api::{Answer, ErrorCode, OutputStatus, PaymentStatus};
 use crate::{Client, ClientError};
 
 /// How long a node holds its reply while a payment is pending.
@@ -26,8 +26,8 @@ pub(super) async fn final_word(
     asking: Asking,
 ) -> Result<Outcome, ClientError> {
     let answer = match asking {
-        Asking::Sending => node.submit(payment, WAIT).await?,
-        Asking::SendingAgain => node.submit_again(payment, WAIT).await?,
+        Asking::Sending => send(node, payment, false).await?,
+        Asking::SendingAgain => send(node, payment, true).await?,
         Asking::ById(id) => node.status(&id, WAIT).await?,
     };
     let outcome = match &answer.status {
@@ -35,6 +35,16 @@ pub(super) async fn final_word(
         status => Outcome::of(status),
     };
     outcome.ok_or_else(|| ErrorCode::NotYet.because("no final answer yet").into())
+}
+
+async fn send(node: &Client, payment: &Payment, is_retry: bool) -> Result<Answer, ClientError> {
+    node.check_pause(is_retry)?;
+    let answer = match is_retry {
+        false => node.submit(payment, WAIT).await?,
+        true => node.submit_again(payment, WAIT).await?,
+    };
+    node.pause_if_refused(&answer, is_retry);
+    Ok(answer)
 }
 
 /// If a ledger has closed after the payment's expiry, and one of its inputs is not spent even then, it was never applied.

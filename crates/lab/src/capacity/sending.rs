@@ -144,11 +144,15 @@ impl Clients {
         delivery: &mut Delivery,
     ) -> Result<(), ClientError> {
         let client = &self.nodes[node % self.nodes.len()];
+        client.check_pause(retried > 0)?;
         let mut answers = client
             .submit_bytes(body, places.len(), retried, WAIT)
             .await?;
         while let Some((index, answer)) = answers.next().await? {
             let place = places[index];
+            if let Ok(answer) = &answer {
+                client.pause_if_refused(answer, retried > 0);
+            }
             delivery.fates[place] = match answer {
                 Err(error) if error.retry => Fate::Open,
                 Ok(answer) if answer.id == delivery.ids[place] => match answer.status {

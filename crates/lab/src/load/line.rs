@@ -111,6 +111,11 @@ impl Line {
             Ask::Invalid(Flaw::Malformed) => drop(tokio::spawn(
                 Request::new(&self.end, vec![question]).submit(),
             )),
+            Ask::Payment | Ask::Retry
+                if let Err(refusal) = self.end.client.check_pause(ask == Ask::Retry) =>
+            {
+                Request::new(&self.end, vec![question]).hear(0, Err(refusal))
+            }
             _ => drop(self.queue.send(question)),
         }
         answer
@@ -212,6 +217,9 @@ impl Request {
         let Some(question) = self.questions[place].take() else {
             return;
         };
+        if let Some(answer) = answer.as_ref().ok().filter(|_| self.end.habits.pauses) {
+            (self.end.client).pause_if_refused(answer, question.ask == Ask::Retry);
+        }
         let as_of = answer.as_ref().ok().and_then(|answer| answer.as_of);
         let word = word(&question.signed, answer);
         // A wallet learns nothing from what happens to other wallets.
@@ -277,6 +285,8 @@ fn word(asked: &Signed, answer: Result<Answer, ClientError>) -> Word {
 #[derive(Clone, Copy)]
 pub struct Habits {
     pub marks_retries: bool,
+    /// After a node has said that it is overloaded, they count the next payments as refused without sending them.
+    pub pauses: bool,
     /// They follow the shipped wallet's policy instead of those rules.
     pub hedges: bool,
 }

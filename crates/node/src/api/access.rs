@@ -21,6 +21,7 @@ use super::budget::Share;
 use super::clients::{Client, Clients};
 use super::failure::Failure;
 use super::head_of_line::HeadOfLine;
+use super::refusals::Refusals;
 use super::retry_classifier::RetryClassifier;
 use crate::Metrics;
 use crate::api_config::ApiConfig;
@@ -47,8 +48,14 @@ struct PermitState {
     clients: Arc<Clients>,
     client: Option<Arc<Client>>,
     connection: Arc<Connection>,
-    retries: Arc<Mutex<RetryClassifier>>,
+    habits: Arc<Habits>,
     _place: Place,
+}
+
+/// What is remembered of one connection's payments.
+struct Habits {
+    retries: Mutex<RetryClassifier>,
+    refusals: Arc<Refusals>,
 }
 
 /// Even a refusal takes memory until it is read, so every request holds a place of one kind or the other.
@@ -85,7 +92,11 @@ impl AccessControl {
     pub async fn serve(self, server: Server, router: Router) -> Infallible {
         let access = Arc::new(self);
         let attend = |connection: Arc<Connection>| {
-            let (access, router, retries) = (access.clone(), router.clone(), Arc::default());
+            let (access, router) = (access.clone(), router.clone());
+            let habits = Arc::new(Habits {
+                retries: Mutex::default(),
+                refusals: Refusals::new(connection.clone()).into(),
+            });
             let line = Mutex::new(HeadOfLine::default());
             move |request: Request<Incoming>| {
                 let body_bytes = request
@@ -96,7 +107,7 @@ impl AccessControl {
                 if line.lock().is_blocked(connection.behind(), body_bytes) {
                     connection.end();
                 }
-                let decision = access.decide(&request, &connection, &retries);
+                let decision = access.decide(&request, &connection, &habits);
                 let reply = decision.map(|it| access.carry_out(it, request, router.clone()));
                 async move { Ok(reply?.await) }
             }
@@ -108,7 +119,7 @@ impl AccessControl {
         &self,
         request: &Request<Incoming>,
         connection: &Arc<Connection>,
-        retries: &Arc<Mutex<RetryClassifier>>,
+        habits: &Arc<Habits>,
     ) -> Result<Decision, Overrun> {
         self.requests.inc();
         let client = bearer_token(request).and_then(|token| self.clients.find(token));
@@ -146,7 +157,7 @@ impl AccessControl {
             clients: self.clients.clone(),
             client,
             connection: connection.clone(),
-            retries: retries.clone(),
+            habits: habits.clone(),
             _place: place.map_or_else(unadmitted, Ok)?,
         }));
         Ok(Decision { permit, refusal })
@@ -240,7 +251,11 @@ impl Permit {
 
     /// The retry classifier of the request's connection.
     pub fn retry_classifier(&self) -> MutexGuard<'_, RetryClassifier> {
-        self.0.retries.lock()
+        self.0.habits.retries.lock()
+    }
+
+    pub fn refusals(&self) -> Arc<Refusals> {
+        self.0.habits.refusals.clone()
     }
 
     /// Makes the reply hold the permit, and its length of its client's downloads, until its last byte has left.

@@ -32,6 +32,7 @@ mod media;
 mod min_ledger;
 mod payment_request;
 mod pending;
+mod refusals;
 mod reply;
 mod retry_classifier;
 mod routes;

@@ -1,5 +1,6 @@
 //! One request's payments, each of which gets exactly one reply: as soon as it is settled, or when the wait is over.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
@@ -9,12 +10,13 @@ use trellis_ledger::{Hash, Malformed, Payment, PaymentView};
 use trellis_replica::{Answer, TryLater};
 use trellis_store::index::{Place, Reader};
 
+use super::access::Permit;
 use super::context::{Api, Context};
 use super::failure::Failure;
 use super::from_replica;
 use super::indexes::watchers;
+use super::refusals::Refusals;
 use super::reply::Reply;
-use super::retry_classifier::RetryClassifier;
 use crate::answer_queue::{IndexedUpdate, StatusUpdate, Subscriber};
 use crate::command::{QueuedPayment, Sought};
 use crate::handle::View;
@@ -54,6 +56,8 @@ pub(crate) struct PaymentRequest {
     cutoff: Option<Instant>,
     /// A ledger that every update reflects: the tip when it began, or 0 if some payment was refused without the replica.
     known_at: u64,
+    /// Its connection's, if it brings payments.
+    refusals: Option<Arc<Refusals>>,
 }
 
 /// What is known of the ledger when a round of updates becomes replies.
@@ -72,14 +76,16 @@ impl PaymentRequest {
         api: &Context,
         payments: Vec<Result<Payment, Malformed>>,
         retried: Option<u32>,
-        retry_classifier: &mut RetryClassifier,
+        permit: &Permit,
         wait: Duration,
     ) -> PaymentRequest {
         let (now, is_overloaded) = (api.handle.now(), api.handle.view().borrow().overloaded);
+        let mut retry_classifier = permit.retry_classifier();
         let mut classify = retry_classifier.classify(now.steady_ms, retried, is_overloaded);
         let (mut request, subscriber) = PaymentRequest::new(api, payments.len(), wait);
         let max_lifetime_ms = api.handle.view().borrow().rulebook.charter.max_lifetime_ms;
         request.cutoff = (OVERLOAD_CUTOFF < wait).then(|| Instant::now() + OVERLOAD_CUTOFF);
+        request.refusals = Some(permit.refusals());
         let mut queued = Vec::with_capacity(payments.len());
         let views = payments.iter().flatten().map(Payment::view);
         let mut ids = PaymentView::ids(&api.network, views).into_iter();
@@ -132,6 +138,7 @@ impl PaymentRequest {
             updates,
             deadline,
             cutoff: None,
+            refusals: None,
             known_at: api.handle.view().borrow().tip.sequence,
         };
         let subscriber = Subscriber {
@@ -159,6 +166,10 @@ impl PaymentRequest {
             if !updates.is_empty() {
                 self.reply_to(updates).await;
             }
+        }
+        if let Some(refusals) = &self.refusals {
+            let is_refusal = |it: &&(u32, Reply)| matches!(it.1, Reply::Overloaded { .. });
+            refusals.note(self.ready.iter().filter(is_refusal).count());
         }
         std::mem::take(&mut self.ready)
     }

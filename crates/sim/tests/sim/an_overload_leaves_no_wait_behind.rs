@@ -65,3 +65,26 @@ fn nor_does_it_if_a_refusal_costs_as_much_as_checking_a_signature() {
     };
     assert_recovers_on(hardware, 1, 10, 4);
 }
+
+/// From the fourth second, since the first three only fill the pipeline.
+#[test]
+fn clients_that_pause_keep_the_capacity_at_ten_times_the_load_however_dear_a_refusal_is() {
+    let hardware = Hardware {
+        refusal_us: 6,
+        ..Hardware::default()
+    };
+    let mut run = Run::seeded(1, hardware, CALM_RATE, 400, None);
+    (run.load.declares_retries, run.load.pauses) = (true, true);
+    let (machines, millicores) = (run.machines().collect(), 56);
+    run.world.begin(Fault::Starve {
+        machines,
+        millicores,
+    });
+    run.pass(5);
+    run.load.rate = 10 * CAPACITY;
+    run.pass(3);
+    let before = run.waits_ms.len();
+    run.pass(9);
+    let rate = (run.waits_ms.len() - before) as u64 / 9;
+    assert!(rate >= CAPACITY * 9 / 10, "it confirmed {rate} a second");
+}

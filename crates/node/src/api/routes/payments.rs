@@ -70,7 +70,7 @@ pub(super) async fn submit(
         &api,
         payments,
         retrying.0.retried,
-        &mut permit.retry_classifier(),
+        &permit,
         query.0.duration(),
     );
     request.only().await.map(Json)
@@ -99,7 +99,7 @@ pub(super) async fn submit_many(
         &api,
         payments,
         retrying.0.retried,
-        &mut permit.retry_classifier(),
+        &permit,
         query.0.duration(),
     );
     // The headers wait for the first lines, which are often all of them. Then the whole reply is one write.
