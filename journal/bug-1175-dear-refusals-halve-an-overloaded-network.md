@@ -1,6 +1,6 @@
 # Bug 1175: dear refusals take an overloaded network's capacity
 
-**Open.** No mend has been tried.
+**Open** for clients that do not [pause after a refusal](pausing-after-a-refusal.md). With those that do, the network keeps its capacity.
 
 **Who found it.** Putting back [a fault test](fault-tests-changed.md) in its earlier form.
 

@@ -1,0 +1,50 @@
+# The gateway's door
+
+## The problem
+
+A gateway that carried 2,000 remittances a second got 7,500 for 10 s. It then confirmed as few as 56 a second, took 3.8 GB, and had not recovered 110 s later.
+It admitted 12 s of work, a refusal cost a quarter of what a payment did, and the refusal blamed a healthy partner. A back end that kept only 6,000 under way saw none of that, so a bound was enough.
+
+The hard part is where to put the bound. An order's time is mostly the network's, a partner's or a screening service's, and none of those may shut the door for other orders.
+[The manual](../docs/gateway/running.md#overload) has the rule that was chosen. The code is `crates/gateway/src/door`, and knows nothing of the books.
+
+## The options
+
+The first three were ruled out by calculation, and the rest were run.
+
+| The bound | Result |
+| --- | --- |
+| A fixed number of orders | Right for one machine and one distance only |
+| Little's law on orders' whole time, with 2 s | If a fault makes orders take 3 s, a floor of 1,000 carries 1,000 a second, whatever the gateway could do |
+| One window for all orders | A partner that hangs fills it. So each partner and desk has a bulkhead, and they share a reserve as a switch's ports share a buffer |
+| Little's law, with a horizon that shrinks while tasks or the writer wait | PostgreSQL was the narrowest point, and the door saw a wait of 0 to 14 ms. Admitted orders took 3 to 12 s, and the partner was blamed for some |
+| That, with the waits of the database's batches | Admitted orders took 1.4 to 1.9 s at the median. But on a noisy machine the horizon fell to 0.6 s with no overload, below the 1.4 s that orders needed |
+| **That, with a horizon never below 1.25 times what orders take without a queue** | Below |
+| That, with a least horizon of 0.5 s and twice the least share | In the model, 4% of new orders were late after an overload, against none |
+
+Two more rules are for back ends that retry. After 10 s at ten times the capacity, 90 s of work is being sent again each second.
+So the door remembers refused keys, and gives them only the room that new orders leave. And it holds a request that comes before its `Retry-After`, which divides the refusals by up to eight.
+
+## Measured
+
+Two gateways with a core each, PostgreSQL and four validators, on five cores of a machine with a load average of 60 to 220. The gateway's capacity there moved between about 900 and 1,500 remittances a second,
+so **these single runs show the shape, and not the share of the capacity.** The back end sends bulks of 20, and repeats a key after 0.25 s, doubling to 1 s.
+
+| | `c65f484a` | The database's waits | The door as it is |
+| --- | --- | --- | --- |
+| Offered a second: before, for 10 s, after | 1,400; 6,000; 1,400 | 1,000; 4,500; 1,000 | 800; 12,000; 800 |
+| Confirmed a second, from the burst's third or fourth second | 420 to 680 | 990 to 1,450 | 675 to 1,050 |
+| Admitted orders meanwhile, p50 | 3.5 to 8.7 s, and later 17 | 1.4 to 1.9 s | 1.8 to 2.0 s, with a p99 of 2.7 |
+| New orders 8 to 16 s after the burst, p50 | 19 to 25 s | 1.3 to 1.6 s | 1.6 to 1.8 s |
+| The partner's remittances to it, worst p99 | 29 s | 1.6 s | 2.2 s |
+| Memory, calm and at most | 332 and 2,797 MB | 265 and 479 MB | 198 and 392 MB |
+
+The steady load was near the capacity in these runs, so some new orders were refused after the burst too, and their p99 stayed at 9 to 20 s.
+In the model of `door/tests.rs`, with a steady load of 80%, every new order is prompt from 3 s after.
+
+## What is left
+
+- A database whose disk turns slow counts as an overload for 5 s, until its quickest recent batch is slow too.
+- A quote hides its desk, so its remittance counts under the default desk's bulkhead unless the request names one.
+- A remittance whose client hangs up goes on, but gives its place back.
+- Partners' offers are bounded only by each partner's allowance, and by the door of the firm that sends them.
