@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 
+use tokio::time::Instant;
 use trellis_books::Writer;
 
 use super::job::Job;
+use crate::door::note_wait;
 
 #[derive(Default)]
 pub struct Queue {
@@ -20,6 +22,7 @@ pub struct Queue {
     pub parked: Vec<Job>,
     /// To be decided once the books are present for them.
     pub behind: Vec<Job>,
+    last_turn: Option<Instant>,
 }
 
 impl Queue {
@@ -44,7 +47,12 @@ impl Queue {
         has_new
     }
 
+    /// Each turn begins with this.
     pub fn admit(&mut self, is_posted: impl Fn(u64) -> bool) {
+        let last_turn = self.last_turn.replace(Instant::now());
+        if let Some(began) = last_turn.filter(|_| !self.due.is_empty()) {
+            note_wait(began.elapsed());
+        }
         let ready = self.early.iter().take_while(|it| is_posted(it.0)).count();
         let jobs = self.early.drain(..ready).flat_map(|(_, jobs)| jobs);
         self.due.extend(jobs.filter(is_wanted));

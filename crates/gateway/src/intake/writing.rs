@@ -143,9 +143,6 @@ impl Writing {
             self.resend();
             let next_turn = began + LONGEST_GAP.min(GAP_PER_FLIGHT * self.sent.len() as u32);
             self.rest_until(next_turn).await;
-            if !self.queue.due.is_empty() {
-                crate::door::note_wait(began.elapsed());
-            }
         }
     }
 
