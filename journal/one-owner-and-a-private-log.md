@@ -35,6 +35,22 @@ It found two bugs in its first hour:
 - **A gateway never became ready** (2 of the first 24 seeds). Its witness was given up as beaten, and the writer went on waiting for it.
 - **An erasure destroyed details that came after it** (1 of 400). They were read at one twin and kept at another that lagged, under a key from before the erasure. A key is now shared only within what the writer has posted.
 
-`scripts/remove_engine_rules.py` takes each rule out in turn. Two rules were missed by 160 random seeds and all scenarios, and got scenarios of their own: forgetting numbers while one is being read, and doubting a number
-from the very ledger whose contact has no key.
+`scripts/remove_engine_rules.py` takes each of 38 rules out in turn, and some check fails for each. This is how many of 160 random seeds did:
 
+| Without the rule that | Seeds that fail | With |
+| --- | --- | --- |
+| A page is durable before its appends leave | 68 | Lost details |
+| A ledger is promised before it is posted; a request waits for its fence | 106; 110 | A stale read |
+| A start takes a witness; so does a new incarnation | 24; 1 | A stale read |
+| Rows are evicted only once every open fetch would find them | 16 | Wrong rows |
+| A lacking contact puts unknown numbers in doubt | 25 | A wrong holder |
+| An erasure waits for its page; for twins | 27; 62 | A key that is still there |
+| An erasure spares later keys | 147 | Destroyed details |
+| An item that was read before an erasure is erased | 48 | Details that can be read |
+| Pages are put back; their keys are; parents come first | 61; 35; 8 | Copies that differ |
+| Twins share blocks | 1 | A blocked customer who pays |
+
+Five rules were missed by those seeds and by all the scenarios that had been written ahead, and got scenarios of their own. Two of the five matter only when someone writes to the database.
+So random faults are weak at races of a few milliseconds, and the simulator cannot show that no such rule is still lacking.
+
+It leaves out restarts of the network, `rebuild`, a second seed, and copies on two databases. The real copies of `page-store` are held to the same traits by ten tests, and do not run under it.

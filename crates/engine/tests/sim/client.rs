@@ -371,13 +371,18 @@ impl Client {
 
     /// About the customer, or else about the firm.
     pub async fn keep(self, customer: Option<&'static str>) -> Hash {
-        let items = self.item(match customer {
+        let about = match customer {
             Some(id) => About::Customer {
                 id: text(id),
                 read_at: self.read(id).await.0,
             },
             None => About::Firm,
-        });
+        };
+        self.keep_about(about).await
+    }
+
+    pub async fn keep_about(self, about: About) -> Hash {
+        let items = self.item(about);
         let keep = |it: &mut Driver, ticket, deadline_ms| {
             it.engine.keep(ticket, items.clone(), deadline_ms)
         };

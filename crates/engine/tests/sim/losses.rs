@@ -3,13 +3,16 @@
 use std::rc::Rc;
 
 use trellis_books::Decision;
-use trellis_pages::Kept;
+use trellis_ledger::encode;
+use trellis_pages::{About, Ending, Epoch, Kept, Page, Scope};
 
 use crate::chain::CUSTOMERS;
 use crate::client::is_paid;
 use crate::clock::Clock;
 use crate::database::Tables;
+use crate::driver::secret;
 use crate::folder::Contents;
+use crate::network::text;
 use crate::oracles::{all_is_well, kept_at};
 use crate::world::{TIGHT, World};
 
@@ -28,6 +31,10 @@ fn throw_folder_away(world: &World, twin: usize) {
         .folder
         .contents
         .replace(Contents::default());
+}
+
+fn epoch(world: &World) -> Epoch {
+    Epoch::of(&world.chain.borrow().truth.books.head)
 }
 
 fn lacked_pages(world: &World, twin: usize) -> u64 {
@@ -139,9 +146,10 @@ fn a_slow_read_of_a_number_does_not_hide_the_holder_that_it_has_got_since() {
     world.pass_ms(100);
     // So many that the twin forgets all that it has heard of numbers.
     for (id, number) in CUSTOMERS.into_iter().zip(9..) {
-        world.finish(world.client_of(0).put_contact(id, number));
+        let changing = world.client_of(0).put_contact(id, number);
+        (world.clients).spawn(async { assert_eq!(changing.await, Decision::Done) });
     }
-    world.pass_ms(1_000);
+    world.pass_ms(3_000);
     world.twins[1].heal();
     world.finish(world.client_of(1).find(9));
 }
@@ -205,6 +213,67 @@ fn an_erasure_outlasts_a_kill_at_any_time_after_its_posting() {
         world.twins[0].kill(0);
         all_is_well(&mut world, false);
     }
+}
+
+#[test]
+fn what_a_twin_keeps_without_knowing_of_an_erasure_is_erased_just_if_it_was_read_before() {
+    let mut world = twins(10);
+    world.finish(world.client().keep(Some("ann")));
+    world.pass_ms(300);
+    let (before, early) = (backup(&world), epoch(&world));
+    world.twins[1].paused_until_ms.set(u64::MAX);
+    world.twins[1].machine.cut_until_ms.set(u64::MAX);
+    for id in ["ann", "bea"] {
+        world.finish(world.client_of(0).erase(id));
+    }
+    let late = epoch(&world);
+    world.twins[0].paused_until_ms.set(u64::MAX);
+    world.database.go_back_to(before);
+    world.twins[1].paused_until_ms.set(0);
+    let names = [("ann", late), ("bea", early)].map(|(id, read_at)| {
+        let id = text(id);
+        world.finish(
+            world
+                .client_of(1)
+                .keep_about(About::Customer { id, read_at }),
+        )
+    });
+    world.twins[0].heal();
+    world.pass_ms(1_000);
+    world.twins[1].heal();
+    all_is_well(&mut world, false);
+    let found = kept_at(&mut world, 0, names.into());
+    assert!(matches!(found[..], [Kept::Present(_), Kept::Erased(_)]));
+}
+
+#[test]
+fn whoever_can_write_to_the_database_cannot_put_an_erasure_into_a_page() {
+    let mut world = twins(11);
+    let name = world.finish(world.client().keep(Some("ann")));
+    world.finish(world.client().keep(None));
+    let at = epoch(&world);
+    if let Some(mut last) = world.database.server.borrow_mut().tables.pages.last_entry() {
+        let bytes = &mut Rc::make_mut(last.get_mut()).1;
+        let mut page = Page::from_bytes(bytes, &secret()).unwrap();
+        let scope = Scope {
+            at: Epoch {
+                close_time_ms: u64::MAX,
+                ..at
+            },
+            contact: None,
+        };
+        page.endings.push(Ending {
+            customer: text("ann"),
+            scope,
+        });
+        *bytes = [encode(&page), bytes[bytes.len() - 32..].into()].concat();
+    }
+    (0..2).for_each(|twin| throw_folder_away(&world, twin));
+    world.pass_ms(3_000);
+    assert!(matches!(
+        kept_at(&mut world, 0, vec![name])[..],
+        [Kept::Present(_)]
+    ));
 }
 
 #[test]
