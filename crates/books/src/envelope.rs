@@ -92,13 +92,30 @@ impl Envelope {
 
     /// Without it, whoever holds one record's receipt could test guesses at the records beside it.
     pub fn salt(&self, index: u32, record: &[u8]) -> Hash {
-        SALT.hash_parts(&[&self.salt_key.0, &index.to_le_bytes(), record])
+        SALT.hash_parts(&[&self.salt_prefix(index), record])
     }
 
+    fn salt_prefix(&self, index: u32) -> [u8; 36] {
+        let mut prefix = [0; 36];
+        let (key, place) = prefix.split_at_mut(size_of::<Hash>());
+        key.copy_from_slice(&self.salt_key.0);
+        place.copy_from_slice(&index.to_le_bytes());
+        prefix
+    }
+
+    /// Each record's [`leaf`] under its [`Envelope::salt`], hashed side by side.
     pub fn leaves(&self, records: &[Record]) -> Vec<Hash> {
-        let encoded = (0..).zip(records.iter().map(encode));
-        let salted = encoded.map(|(index, record)| leaf(&self.salt(index, &record), &record));
-        salted.collect()
+        let (mut bytes, mut bounds) = (Vec::new(), vec![0]);
+        for record in records {
+            borsh::to_writer(&mut bytes, record).expect("a vector takes any bytes");
+            bounds.push(bytes.len());
+        }
+        let encoded = Vec::from_iter(bounds.windows(2).map(|it| &bytes[it[0]..it[1]]));
+        let prefixes = Vec::from_iter((0..records.len() as u32).map(|it| self.salt_prefix(it)));
+        let parts = (prefixes.iter().zip(&encoded)).map(|(prefix, record)| [&prefix[..], *record]);
+        let salts = SALT.hash_each(&Vec::from_iter(parts));
+        let parts = (salts.iter().zip(&encoded)).map(|(salt, record)| [&salt.0[..], *record]);
+        LEAF.hash_each(&Vec::from_iter(parts))
     }
 }
 

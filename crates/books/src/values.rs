@@ -1,10 +1,10 @@
 //! The small values that records and rows are made of.
 
-use std::sync::Arc;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Serialize, Serializer};
+use smol_str::SmolStr;
 use trellis_ledger::{AssetId, Hash};
 
 pub const MAX_TEXT_BYTES: usize = 256;
@@ -12,15 +12,17 @@ pub const DAY_MS: u64 = 86_400_000;
 
 /// A name of the firm's own choosing, such as a customer's id or an idempotency key. Any database can store and index it, so
 /// no record can stop posting.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
-pub struct Text(Arc<str>);
+///
+/// One of up to 23 bytes is held in place, so finding a row by it follows no pointer.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Text(SmolStr);
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a name must have 1 to {MAX_TEXT_BYTES} bytes, and no control characters")]
 pub struct BadText;
 
 impl Text {
-    pub fn new(text: impl Into<Arc<str>>) -> Result<Text, BadText> {
+    pub fn new(text: impl Into<SmolStr>) -> Result<Text, BadText> {
         let text = text.into();
         let fits = (1..=MAX_TEXT_BYTES).contains(&text.len());
         (fits && !text.contains(char::is_control))
@@ -30,7 +32,7 @@ impl Text {
 
     /// The customer who gets the money that no record explains. No other customer's id can begin like it.
     pub fn suspense() -> Text {
-        Text("_suspense".into())
+        Text(SmolStr::new_inline("_suspense"))
     }
 
     pub fn as_str(&self) -> &str {
@@ -47,6 +49,12 @@ impl fmt::Display for Text {
 impl Serialize for Text {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_str(&self.0)
+    }
+}
+
+impl BorshSerialize for Text {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(self.as_str(), writer)
     }
 }
 

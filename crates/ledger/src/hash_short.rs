@@ -22,7 +22,7 @@ type Lanes = [u32; LANES];
 
 impl Domain {
     /// The hash of each item's two parts, laid end to end.
-    pub(crate) fn hash_each(&self, items: &[[&[u8]; 2]]) -> Vec<Hash> {
+    pub fn hash_each(&self, items: &[[&[u8]; 2]]) -> Vec<Hash> {
         let mut hashes = Vec::with_capacity(items.len());
         for some in items.chunks(LANES) {
             let words = (some.len() >= FEWEST).then(|| self.hash_lanes(some));

@@ -259,9 +259,12 @@ impl Posting<'_> {
             self.balance(customer, money.asset).held += i128::from(sign) * i128::from(money.amount);
         }
         for (share, amount) in deal.shares() {
-            *self.head.open.entry(share).or_default() += i128::from(sign) * i128::from(amount);
+            let open = self.head.open.entry(share.clone()).or_default();
+            *open += i128::from(sign) * i128::from(amount);
+            if *open <= 0 {
+                self.head.open.remove(&share);
+            }
         }
-        self.head.open.retain(|_, count| *count > 0);
     }
 
     fn count_toward_limits(&mut self, deal: &Deal, sign: i128) {
