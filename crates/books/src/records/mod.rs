@@ -71,7 +71,23 @@ impl Record {
     pub(crate) fn since(&self) -> RecordsVersion {
         match self {
             Record::Shortfall(_) => RecordsVersion::Two,
-            _ => RecordsVersion::One,
+            // No wildcard, or a new kind would change what old appends mean.
+            Record::Base(_)
+            | Record::Customer(_)
+            | Record::Controls(_)
+            | Record::Erasure { .. }
+            | Record::Deal(_)
+            | Record::Cancellation(_)
+            | Record::Refusal(_)
+            | Record::Referral(_)
+            | Record::Verdict(_)
+            | Record::Setting(_)
+            | Record::Payout(_)
+            | Record::Steering(_)
+            | Record::Intent(_)
+            | Record::Ending(_)
+            | Record::Ping
+            | Record::Treasury(_) => RecordsVersion::One,
         }
     }
 }

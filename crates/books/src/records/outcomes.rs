@@ -43,7 +43,7 @@ impl Refusal {
     }
 }
 
-/// The final errors of the gateway's API, under the same names.
+/// The final errors of the gateway's API, under the same names. [`Record::since`](super::Record) must keep a new one out of version 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
