@@ -18,3 +18,5 @@ An older program cannot read the new record, so it belongs to version 2, as do [
 A view key of version 2 has another field's name in its file, so that an older program refuses it. It would otherwise have called every append unreadable.
 
 All tests of the books run once in each version. The random schedules of restored and cloned copies also run with each firm's rekey at a random step.
+
+Seed 106 of those left a key with no answer. Its remittance was open at a rekey in the last ledger before the back end's last try. That try found it pending, and the next ledger ended it and left the key undecided, as after any change of seed. So a gateway must decide such orders again, and the test's last try now follows that ledger.

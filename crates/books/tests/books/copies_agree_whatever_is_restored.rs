@@ -465,6 +465,10 @@ pub fn run_schedules(upgrades: bool) {
             }
             run.step(step);
         }
+        if upgrades {
+            // The ledger after a rekey ends open transfers, and leaves their keys undecided. The back end's last try must follow it.
+            run.net.close(&[]);
+        }
         run.heal();
         run.check();
         for answer in run.told.values() {
