@@ -12,7 +12,7 @@ use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use trellis_client::{Client, LedgerStream, MAX_REPLY_BYTES};
 use trellis_ledger::{Header, Ledger};
 
@@ -27,6 +27,8 @@ const BUDGET_BYTES: usize = 3 * MAX_REPLY_BYTES;
 
 pub struct Download {
     pub header: Header,
+    /// From the request for its body until the last byte.
+    pub took: Duration,
     /// Unchecked. Even a ledger that applied no payment may have ended transfers.
     body: Vec<u8>,
     /// The ledger's share of the budget, in bytes.
@@ -42,10 +44,31 @@ impl Download {
     }
 }
 
+/// How many bodies a node may be asked for at once. One that has yet to win a race may be giving what another does too.
+#[derive(Clone)]
+pub struct Window(Arc<Semaphore>);
+
+impl Window {
+    pub fn of_one() -> Window {
+        Window(Semaphore::new(1).into())
+    }
+
+    pub fn wide() -> Window {
+        let window = Window::of_one();
+        window.widen();
+        window
+    }
+
+    pub fn widen(&self) {
+        self.0.close();
+    }
+}
+
 /// Sends on the node's ledgers from `next`, in order. Their headers are not proved yet.
 pub async fn download(
     node: &Client,
     mut next: u64,
+    window: &Window,
     sender: &mpsc::Sender<Result<Download, FollowError>>,
 ) -> Result<Infallible, FollowError> {
     let budget = Arc::new(Semaphore::new(BUDGET_BYTES));
@@ -59,7 +82,7 @@ pub async fn download(
         let headers = timeout(QUIET_TIME, node.stream_ledgers(Some(next)))
             .await
             .map_err(|_| FollowError::Quiet)??;
-        let mut ledgers = ledgers(node, headers, budget.clone(), most);
+        let mut ledgers = ledgers(node, headers, budget.clone(), window, most);
         loop {
             let found = match ledgers.next().await.ok_or(FollowError::Quiet)? {
                 Err(FollowError::TooLarge(_)) if !are_large => break,
@@ -77,25 +100,28 @@ pub async fn download(
 }
 
 /// Downloads as many at once as fit in the size of one reply, if each has `most` bytes.
-fn ledgers(
-    node: &Client,
+fn ledgers<'a>(
+    node: &'a Client,
     headers: LedgerStream,
     budget: Arc<Semaphore>,
+    window: &'a Window,
     most: usize,
-) -> BoxStream<'_, Result<Download, FollowError>> {
+) -> BoxStream<'a, Result<Download, FollowError>> {
     // Room is reserved in the ledgers' order, so that later ones cannot take what an earlier one waits for.
     let reserved = stream::unfold((headers, budget), move |(mut headers, budget)| async move {
         let header = timeout(QUIET_TIME, headers.next()).await;
         let share = budget.clone().acquire_many_owned(most as u32).await;
-        Some(((header, share.ok()?), (headers, budget)))
+        let turn = window.0.acquire().await.ok();
+        Some(((header, share.ok()?, turn), (headers, budget)))
     });
-    let ledgers = reserved.map(move |(header, share)| async move {
+    let ledgers = reserved.map(move |(header, share, turn)| async move {
         let header = header.map_err(|_| FollowError::Quiet)??.header;
         // In a task of its own, which ends with this set. A reply that nobody read while the queue is full would run
         // out of time, and block all others on the node's connection.
         let mut task = JoinSet::new();
         task.spawn(with_body(node.clone(), header, share));
         let done = task.join_next().await.and_then(Result::ok);
+        drop(turn);
         done.ok_or(FollowError::Quiet)?
     });
     ledgers.buffered(MAX_REPLY_BYTES / most).boxed()
@@ -107,11 +133,13 @@ async fn with_body(
     header: Header,
     mut share: OwnedSemaphorePermit,
 ) -> Result<Download, FollowError> {
+    let began = Instant::now();
     let read = node.ledger_bytes_within(header.sequence, share.num_permits());
     let body = read.await?.ok_or(FollowError::TooLarge(header.sequence))?;
     drop(share.split(share.num_permits() - body.len()));
     Ok(Download {
         header,
+        took: began.elapsed(),
         body,
         share,
     })

@@ -13,7 +13,7 @@ pub enum FollowError {
     #[error("it showed no new ledger")]
     Quiet,
     #[error("another node gave the same ledgers first")]
-    Overtaken,
+    Overtaken { took: std::time::Duration },
     #[error("the books are not where those ledgers would leave them")]
     Elsewhere,
     #[error("the books have stopped")]

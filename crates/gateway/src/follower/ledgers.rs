@@ -9,7 +9,7 @@ use trellis_client::Client;
 use trellis_ledger::Ledger;
 
 use super::chain::Chain;
-use super::download::{QUIET_TIME, download};
+use super::download::{QUIET_TIME, Window, download};
 use super::error::FollowError;
 use super::search::{Found, Search};
 use super::waiting::Waiting;
@@ -64,7 +64,7 @@ impl Reading {
                 let ((sender, downloaded), first) =
                     (mpsc::channel(READ_AHEAD_LEDGERS), self.last + 1);
                 let download = async {
-                    let Err(error) = download(node, first, &sender).await;
+                    let Err(error) = download(node, first, &Window::wide(), &sender).await;
                     let _ = sender.send(Err(error)).await;
                     std::future::pending().await
                 };

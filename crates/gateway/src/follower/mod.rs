@@ -3,7 +3,8 @@
 //! It believes nothing on a node's word: see [`chain`]. Nor does it wait on one. It reads from the node that last gave a
 //! proven ledger first, and the others stand by. One that shows a ledger which the books still lack a moment later is
 //! read too, until it has lost a race. So a node that is dead, slow or lying costs about that moment, and a false
-//! claim to be ahead stops no other node's work.
+//! claim to be ahead stops no other node's work. The loser of a race rests for longer the slower its download was, so that
+//! races add little to links that are full.
 //!
 //! The cursor is in the books, so after any failure reading starts again from there. Every gateway on a database
 //! follows and posts, and whichever is first saves.
@@ -37,7 +38,7 @@ use trellis_ledger::Ledger;
 use trellis_ledger::trust::{self, Restarts};
 
 use self::chain::Chain;
-use self::download::{QUIET_TIME, download};
+use self::download::{QUIET_TIME, Window, download};
 use self::error::FollowError;
 pub use self::ledgers::Ledgers;
 use self::search::{Found, Search};
@@ -54,6 +55,10 @@ const SEALS_POLL: Duration = Duration::from_millis(10);
 /// How long after a node has shown a ledger the books should have it. It allows for the seals to cross an ocean.
 const HEAD_START: Duration = Duration::from_millis(200);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+/// The loser of a race rests this many times as long as its download took...
+const REST_FACTOR: u32 = 8;
+/// ...unless the books get no ledger for this many times as long.
+const PATIENCE_FACTOR: u32 = 2;
 const READ_AHEAD_LEDGERS: usize = 32;
 
 /// Consecutive ledgers that seals have proved.
@@ -61,6 +66,8 @@ struct Run {
     ledgers: Vec<Ledger>,
     /// The map that the last one leaves, if it changed it.
     new_trust: Option<Trust>,
+    /// How long the slowest took to download.
+    took: Duration,
 }
 
 pub struct Follower {
@@ -123,7 +130,8 @@ impl Follower {
             while !self.is_leader(place) && !self.is_ahead(node).await {}
             let Err(error) = self.follow(place, node).await;
             match error {
-                FollowError::Quiet | FollowError::Overtaken | FollowError::Elsewhere => {}
+                FollowError::Quiet | FollowError::Elsewhere => {}
+                FollowError::Overtaken { took } => self.rest(took).await,
                 FollowError::Stopped => sleep(10 * PAUSE_AFTER_FAILURE).await,
                 FollowError::Database(DatabaseError::NotWhole(_)) => {
                     sleep(PAUSE_AFTER_FAILURE).await
@@ -135,6 +143,17 @@ impl Follower {
                 }
             }
         }
+    }
+
+    /// For a node that was no quicker than the leader, although that has kept the books waiting.
+    async fn rest(&self, took: Duration) {
+        let (mut heads, patience) = (
+            self.books.in_memory(),
+            HEAD_START.max(PATIENCE_FACTOR * took),
+        );
+        let stand_still =
+            async { while let Ok(Ok(())) = timeout(patience, heads.changed()).await {} };
+        let _ = timeout(REST_FACTOR * took, stand_still).await;
     }
 
     /// Only while nobody is answered anyway, as after the start that brings a restart's file. So no node can stop books that
@@ -187,8 +206,12 @@ impl Follower {
         let mut chain = self.chain_after(last, trust, node).await?;
         self.books.set_roster(chain.roster());
         let (sender, downloaded) = mpsc::channel(READ_AHEAD_LEDGERS);
+        let window = match self.is_leader(place) {
+            true => Window::wide(),
+            false => Window::of_one(),
+        };
         let download = async {
-            let Err(error) = download(node, last + 1, &sender).await;
+            let Err(error) = download(node, last + 1, &window, &sender).await;
             // In the queue, so that what came before it is posted first.
             let _ = sender.send(Err(error)).await;
             std::future::pending().await
@@ -196,7 +219,7 @@ impl Follower {
         let waiting = Waiting::new(last + 1, downloaded);
         tokio::select! {
             never = download => never,
-            failed = self.prove_and_post(place, node, &mut chain, waiting) => failed,
+            failed = self.prove_and_post(place, node, &mut chain, waiting, &window) => failed,
         }
     }
 
@@ -231,6 +254,7 @@ impl Follower {
         node: &Client,
         chain: &mut Chain,
         mut waiting: Waiting,
+        window: &Window,
     ) -> Result<Infallible, FollowError> {
         let mut rulebook = self.books.rulebook().hash();
         let (mut heads, mut posted) = (self.books.in_memory(), chain.proven());
@@ -261,7 +285,18 @@ impl Follower {
                         .await?;
                     rulebook = last.header.rulebook;
                 }
-                self.post(place, chain, Run { ledgers, new_trust }).await?;
+                let took = downloads.iter().map(|it| it.took).max().unwrap_or_default();
+                self.post(
+                    place,
+                    chain,
+                    Run {
+                        ledgers,
+                        new_trust,
+                        took,
+                    },
+                )
+                .await?;
+                window.widen();
             }
             if let Some(sequence) = forged {
                 return Err(FollowError::Forged(sequence));
@@ -303,7 +338,7 @@ impl Follower {
             return self
                 .is_leader(place)
                 .then_some(())
-                .ok_or(FollowError::Overtaken);
+                .ok_or(FollowError::Overtaken { took: run.took });
         };
         let began = Instant::now();
         let posted = self.books.post(rest, run.new_trust.as_ref()).await?;

@@ -21,6 +21,7 @@ impl Download {
         let body = Vec::new();
         Download {
             header,
+            took: Duration::ZERO,
             body,
             share,
         }
@@ -126,7 +127,7 @@ async fn follow(
     tokio::spawn(axum::serve(listener, router).into_future());
     let (sender, downloaded) = mpsc::channel(32);
     tokio::spawn(async move {
-        let Err(error) = download(&node, 0, &sender).await;
+        let Err(error) = download(&node, 0, &Window::wide(), &sender).await;
         let _ = sender.send(Err(error)).await;
     });
     (downloaded, asked)
