@@ -40,7 +40,7 @@ export class LyingNode {
   async #relay(node, request, reply) {
     const route = request.url.split("?")[0].split("/").at(-1);
     const own = this.lie.unasked?.[route]?.(request.url);
-    if (own) return reply.writeHead(own.status, { "content-type": "application/json" }).end(JSON.stringify(own.body));
+    if (own) return reply.writeHead(own.status, { "content-type": "application/json" }).end(`${JSON.stringify(own.body)}\n`);
     const [body, abort] = [request.method === "POST" ? await buffer(request) : undefined, new AbortController()];
     reply.on("close", () => abort.abort());
     const headers = body && { "content-type": request.headers["content-type"] };

@@ -7,6 +7,7 @@
 
 pub mod api;
 mod client;
+pub mod dispatch;
 pub mod folders;
 pub mod restarts;
 pub mod wallet;

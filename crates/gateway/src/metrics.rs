@@ -15,6 +15,7 @@ pub struct Metrics {
     pub door: DoorMetrics,
     pub payments_signed: Counter,
     pub payments_resent: Counter,
+    pub second_copies: Counter,
     pub appends_given_up: Counter,
     pub order_batch_seconds: Histogram,
     pub posting_seconds: Histogram,
@@ -66,6 +67,12 @@ impl Metrics {
                 all,
                 "payments_signed",
                 "Orders that this gateway put in appends",
+                Counter::default(),
+            ),
+            second_copies: add(
+                all,
+                "second_copies",
+                "Appends that went to a second node, since no lookout saw the first pass them on in time",
                 Counter::default(),
             ),
             payments_resent: add(

@@ -66,18 +66,12 @@ impl Engine {
             Arc::new(Metrics::new(books.saving_seconds())),
             JoinSet::new(),
         );
-        let submitter = Submitter::new(&nodes);
-        let intake = Intake::new(
-            books.clone(),
-            submitter.clone(),
-            metrics.clone(),
-            &mut tasks,
-        );
+        let intake = Intake::new(books.clone(), nodes.clone(), metrics.clone(), &mut tasks);
         tasks.spawn(intake.clone().wake_network_when_wanted(books.clone()));
         let follower = Follower::new(books.clone(), config, metrics.clone());
         let sweeper = Sweeper {
             books: books.clone(),
-            submitter,
+            submitter: Submitter::new(&nodes),
         };
         tasks.spawn(books.clone().watch_saver());
         tasks.spawn(follower.run(nodes.clone()));

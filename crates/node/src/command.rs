@@ -11,7 +11,8 @@ use trellis_ledger::accounts::SealedAccounts;
 use trellis_ledger::trust::{Governance, Motion, Roster, SealedMotions, SignedEdit, Verdict};
 use trellis_ledger::{Hash, Payment, PaymentView, Rejection, Rulebook, Seal, State};
 use trellis_replica::{
-    Answer, EditNotTaken, Evidence, Halt, Now, OutputState, Replica, Status, Try, TryLater,
+    Answer, EditNotTaken, Evidence, Halt, Now, OutputState, Progress, Replica, Status, Try,
+    TryLater,
 };
 
 use crate::answer_queue::{AnswerQueue, InitialStatus, StatusUpdate, Subscriber};
@@ -45,6 +46,7 @@ pub(crate) enum Command {
         sequence: u64,
         reply: Reply<Vec<Option<Answer>>>,
     },
+    Progress(Vec<Hash>, Reply<Result<Vec<Progress>, TryLater>>),
     Output(u64, Reply<OutputState>),
     Supplies(Reply<Vec<u64>>),
     /// The seals at hand on a ledger.
@@ -167,6 +169,9 @@ impl Command {
                 };
                 Ok(payments.iter().map(look_up).collect())
             })?,
+            Command::Progress(ids, reply) => {
+                if_serving(replica, reads, reply, |replica| replica.progress(now, &ids))?
+            }
             Command::Output(number, reply) => {
                 if_serving(replica, reads, reply, |replica| replica.output(number))?
             }

@@ -17,7 +17,8 @@ use trellis_ledger::trust::{
 };
 use trellis_ledger::{Frozen, Genesis, Hash, Header, Rulebook, Seal};
 use trellis_replica::{
-    Answer, EditNotTaken, Evidence, History, Now, OutputState, Replica, Stage, Status, TryLater,
+    Answer, EditNotTaken, Evidence, History, Now, OutputState, Progress, Replica, Stage, Status,
+    TryLater,
 };
 
 use crate::absences::Absences;
@@ -253,6 +254,10 @@ impl Handle {
             reply,
         })
         .await
+    }
+
+    pub async fn progress(&self, ids: Vec<Hash>) -> Served<Result<Vec<Progress>, TryLater>> {
+        self.query(|reply| Command::Progress(ids, reply)).await
     }
 
     pub async fn output(&self, number: u64) -> Served<OutputState> {

@@ -67,7 +67,7 @@ pub use durable::storage::{
     History, LOOSE_BATCH_WINDOWS, Missing, Recovered, Storage, StorageError, Write, Written,
 };
 pub use governance::EditNotTaken;
-pub use interface::answer::{Answer, TryLater};
+pub use interface::answer::{Answer, Progress, TryLater};
 pub use interface::config::{Config, Tuning};
 pub use interface::halt::Halt;
 pub use interface::io::{Effect, Input, Listened, SLOW_REPLY_MS};

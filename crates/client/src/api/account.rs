@@ -274,3 +274,32 @@ pub struct EffectPage {
     /// The `from` of the next page, if there is one.
     pub next: Option<u32>,
 }
+
+/// A request to know how far appends have come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProgressQuery {
+    /// The appends' ids.
+    #[schema(max_items = 256)]
+    pub ids: Vec<Hash>,
+}
+
+/// How far a node has seen appends come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProgressReply {
+    /// The ledger that the reply reflects.
+    pub as_of: u64,
+    /// For each id, in their order.
+    pub progress: Vec<Progress>,
+}
+
+/// How far an append has come. None of these is final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Progress {
+    /// It is in no batch here that a ledger could take, and in no recent ledger.
+    Unseen,
+    /// It is in a batch that waits for a proposal.
+    Batched,
+    /// A leader has listed that batch, or a ledger has accepted the append.
+    Listed,
+}

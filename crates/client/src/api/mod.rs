@@ -15,7 +15,8 @@ mod trust;
 
 pub use account::{
     AccountBalance, AccountInfo, AccountPage, AccountReply, ActionInfo, ActionKind, EffectInfo,
-    EffectKind, EffectPage, MoveInfo, SealedAccountsReply, TransferInfo,
+    EffectKind, EffectPage, MoveInfo, Progress, ProgressQuery, ProgressReply, SealedAccountsReply,
+    TransferInfo,
 };
 pub use address::{
     Balance, Balances, FrozenOwners, HistoryEntry, HistoryPage, Holders, HoldersQuery,
@@ -41,6 +42,8 @@ pub use trust::{
 
 /// The most payments in one request.
 pub const MAX_SUBMIT_PAYMENTS: usize = 4_096;
+/// The most appends whose progress one request asks for.
+pub const MAX_PROGRESS_IDS: usize = 256;
 /// The longest body of any request.
 pub const MAX_BODY_BYTES: usize = 2 << 20;
 /// A longer `wait_ms` is cut to this.

@@ -12,8 +12,8 @@ use super::{Answers, Client, ClientError, LedgerStream};
 use crate::api::{
     AccountPage, AccountReply, Address, Answer, Balances, EffectPage, EvidenceList, FrozenOwners,
     HeaderPage, HistoryPage, Holders, HoldersQuery, LargestOutputs, LedgerInfo, Network,
-    NodeStatus, OutputPage, OutputReply, PaymentPage, PaymentReply, ReceiptReply, RulebookReply,
-    SealedAccountsReply, SealedHeader, SubmitOne,
+    NodeStatus, OutputPage, OutputReply, PaymentPage, PaymentReply, ProgressQuery, ProgressReply,
+    ReceiptReply, RulebookReply, SealedAccountsReply, SealedHeader, SubmitOne,
 };
 
 type Reply<T> = Result<T, ClientError>;
@@ -22,6 +22,12 @@ const NO_WAIT: Duration = Duration::ZERO;
 
 /// Accounts. An action is submitted, and a settled transfer looked up, as any payment is.
 impl Client {
+    /// How far the node has seen these appends come, whichever node was given them.
+    pub async fn progress(&self, ids: &[Hash]) -> Reply<ProgressReply> {
+        let query = ProgressQuery { ids: ids.into() };
+        self.post("/v1/appends/progress", &query).await
+    }
+
     /// Those whose addresses are at least `from`, of one sponsor or of all.
     pub async fn accounts(
         &self,

@@ -16,6 +16,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 use trellis_books::{Asked, Authority, Decision, Grounds, Request, Stamp};
+use trellis_client::Client;
 use trellis_ledger::accounts::Transfer;
 
 pub use self::job::Outcome;
@@ -25,7 +26,7 @@ use self::writing::Writing;
 use crate::books::Books;
 use crate::error::{ApiError, ErrorCode};
 use crate::metrics::Metrics;
-use crate::submitter::Submitter;
+use crate::submitter::appends;
 
 /// Beyond this many requests that wait, new ones are told to try later (load shedding).
 const MAX_REQUESTS: usize = 65_536;
@@ -52,7 +53,7 @@ impl Intake {
     /// Adds the loops that do the work to `tasks`.
     pub fn new(
         books: Arc<Books>,
-        submitter: Submitter,
+        nodes: Vec<Client>,
         metrics: Arc<Metrics>,
         tasks: &mut JoinSet<Infallible>,
     ) -> Intake {
@@ -68,9 +69,11 @@ impl Intake {
         tasks.spawn(fetching::ahead_of_deciding(books.clone(), queue, fetched));
         let (initiated, transfers) = mpsc::unbounded_channel();
         tasks.spawn(fetching::ahead_of_posting(books.clone(), transfers));
+        let (dispatcher, news) = mpsc::unbounded_channel();
+        tasks.spawn(appends::dispatch(nodes, metrics.clone(), news));
         let writing = Writing::new(
             books,
-            submitter,
+            dispatcher,
             metrics,
             intake.starved_at.clone(),
             initiated,

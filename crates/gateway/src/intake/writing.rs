@@ -21,7 +21,7 @@ use crate::clock::now_ms;
 use crate::database::{DatabaseError, Needed, Result};
 use crate::error::ApiError;
 use crate::metrics::Metrics;
-use crate::submitter::Submitter;
+use crate::submitter::appends::News;
 
 /// About as many payments as fill an append.
 const GROUP: usize = 320;
@@ -38,32 +38,14 @@ const POSTING_TIME: Duration = Duration::from_millis(20);
 const FETCHED_AT_ONCE: usize = 8 * GROUP;
 /// Nothing but blocks is decided while the database lacks this many answers, which take it about a second (backpressure).
 const MOST_UNSAVED_ANSWERS: usize = 16_384;
-const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// While anything waits, there is a turn at least this often.
 const RECHECK: Duration = Duration::from_millis(250);
 /// After losing to another copy this many times in a row, a gateway counts as starved.
 const MOST_LOSSES: u32 = 5;
 
-/// An append in flight. A twin's has no jobs here.
-struct Sent {
-    jobs: Vec<Job>,
-    last_sent: Instant,
-    attempts: usize,
-}
-
-impl Sent {
-    fn new(jobs: Vec<Job>) -> Sent {
-        Sent {
-            jobs,
-            last_sent: Instant::now(),
-            attempts: 1,
-        }
-    }
-}
-
 pub struct Writing {
     books: Arc<Books>,
-    submitter: Submitter,
+    dispatcher: mpsc::UnboundedSender<News>,
     metrics: Arc<Metrics>,
     writer: Writer,
     queue: Queue,
@@ -73,7 +55,8 @@ pub struct Writing {
     least_ledger: u64,
     /// Gets the transfers that each append initiates or authorizes.
     new_transfers: mpsc::UnboundedSender<Vec<Hash>>,
-    sent: HashMap<Hash, Sent>,
+    /// The jobs of each append in flight. A twin's has none here.
+    sent: HashMap<Hash, Vec<Job>>,
     /// To be answered at the end of this turn. An error counts only if the books have no answer.
     ended: Vec<(Job, std::result::Result<Decision, ApiError>)>,
     /// Until then it cannot know of the blocks that an earlier process has left.
@@ -85,7 +68,7 @@ pub struct Writing {
 impl Writing {
     pub fn new(
         books: Arc<Books>,
-        submitter: Submitter,
+        dispatcher: mpsc::UnboundedSender<News>,
         metrics: Arc<Metrics>,
         starved_at: Arc<Mutex<Option<Instant>>>,
         new_transfers: mpsc::UnboundedSender<Vec<Hash>>,
@@ -93,7 +76,7 @@ impl Writing {
         Writing {
             writer: Writer::new(books.network(), Vec::new(), books.lifetime_ms()),
             books,
-            submitter,
+            dispatcher,
             metrics,
             queue: Queue::default(),
             least_ledger: 0,
@@ -140,7 +123,6 @@ impl Writing {
                 }
                 Err(error) => self.turn_away(error.into()).await,
             }
-            self.resend();
             let next_turn = began + LONGEST_GAP.min(GAP_PER_FLIGHT * self.sent.len() as u32);
             self.rest_until(next_turn).await;
         }
@@ -304,13 +286,18 @@ impl Writing {
     fn land(&mut self, head: &Head, seen: u64) {
         let has_lost = self.writer.release_ended(head, seen);
         let (mut over, mut again) = (std::mem::take(&mut self.sent), Vec::new());
-        for Flight { id, .. } in self.writer.flights() {
-            let sent = over.remove(id).unwrap_or_else(|| Sent::new(Vec::new()));
-            self.sent.insert(*id, sent);
+        for Flight { id, payment, .. } in self.writer.flights() {
+            let jobs = over.remove(id).unwrap_or_else(|| {
+                let _ = self.dispatcher.send(News::Adopted(*id, payment.clone()));
+                Vec::new()
+            });
+            self.sent.insert(*id, jobs);
         }
         let has_moved = self.parked_at.replace(head.last) != Some(head.last) || !over.is_empty();
-        for (id, Sent { jobs, .. }) in over {
-            if head.account.as_ref().is_some_and(|it| it.has_accepted(&id)) {
+        for (id, jobs) in over {
+            let was_accepted = head.account.as_ref().is_some_and(|it| it.has_accepted(&id));
+            let _ = self.dispatcher.send(News::Ended { id, was_accepted });
+            if was_accepted {
                 (self.losses, self.least_ledger) = (0, self.least_ledger.max(head.last.sequence));
                 self.ended
                     .extend(jobs.into_iter().map(|job| (job, Ok(Decision::Done))));
@@ -371,7 +358,7 @@ impl Writing {
                 .filter(|(it, _)| matches!(it.request, Request::Order(_)))
                 .count() as u64,
         );
-        self.submitter.send(flight.payment.clone(), 0);
+        let _ = (self.dispatcher).send(News::Signed(flight.id, flight.payment.clone()));
         let _ = self.new_transfers.send(flight.transfers().collect());
         let mut transfers = self.transfers_in(&flight);
         for (Asked { request, .. }, asker) in &jobs {
@@ -386,7 +373,7 @@ impl Writing {
                 let _ = listener.send(transfer);
             }
         }
-        self.sent.insert(flight.id, Sent::new(jobs));
+        self.sent.insert(flight.id, jobs);
     }
 
     /// By the steps that initiate them.
@@ -401,7 +388,7 @@ impl Writing {
     /// Those that have ended, and those whose appends have been posted since the last turn.
     async fn answer(&mut self) -> Result<()> {
         let head = self.books.working.head();
-        for (id, Sent { jobs, .. }) in &mut self.sent {
+        for (id, jobs) in &mut self.sent {
             if head.account.as_ref().is_some_and(|it| it.has_accepted(id)) {
                 self.ended
                     .extend(jobs.drain(..).map(|job| (job, Ok(Decision::Done))));
@@ -431,18 +418,5 @@ impl Writing {
                 .send(decision.map(|decision| Outcome { decision, answer }));
         }
         Ok(())
-    }
-
-    /// Also a twin's, which may have died before it sent them.
-    fn resend(&mut self) {
-        for flight in self.writer.flights() {
-            if let Some(sent) = self.sent.get_mut(&flight.id)
-                && sent.last_sent.elapsed() >= RESEND_AFTER
-            {
-                self.metrics.payments_resent.inc();
-                self.submitter.send(flight.payment.clone(), sent.attempts);
-                (sent.last_sent, sent.attempts) = (Instant::now(), sent.attempts + 1);
-            }
-        }
     }
 }

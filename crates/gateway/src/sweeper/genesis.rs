@@ -158,7 +158,7 @@ impl Sweeper {
         {
             // It goes to other nodes each time, since one that lies may drop it.
             self.submitter
-                .send(sweep, rand::random_range(0..nodes.len()));
+                .send_all(vec![sweep], rand::random_range(0..nodes.len()));
         }
         Heard { spent_by, is_final }
     }

@@ -1,8 +1,8 @@
 //! The replica's answers and status in the API's own types, which are kept apart so that a wallet needs no replica.
 
 use trellis_client::api::{
-    CatchUpStatus, Counters, Delay, LedgerRange, PaymentStatus, SlotStatus, SnapshotProgress,
-    Stage, WrongClock,
+    CatchUpStatus, Counters, Delay, LedgerRange, PaymentStatus, Progress, SlotStatus,
+    SnapshotProgress, Stage, WrongClock,
 };
 use trellis_ledger::Rejection;
 use trellis_replica::{self as replica, TryLater};
@@ -22,6 +22,14 @@ pub(super) fn try_later(why: TryLater) -> PaymentStatus {
     PaymentStatus::TryLater {
         reason,
         message: why.to_string(),
+    }
+}
+
+pub(super) fn progress(progress: replica::Progress) -> Progress {
+    match progress {
+        replica::Progress::Unseen => Progress::Unseen,
+        replica::Progress::Batched => Progress::Batched,
+        replica::Progress::Listed => Progress::Listed,
     }
 }
 

@@ -22,6 +22,7 @@ mod punctuality;
 mod receiving;
 mod region;
 mod repairing;
+mod sightings;
 mod spreading;
 mod storing;
 #[cfg(test)]

@@ -62,3 +62,13 @@ impl Answer {
         )
     }
 }
+
+/// How far an append has come, as a node that was not given it sees that. None of these is final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Progress {
+    Unseen,
+    /// It is in a batch that a ledger could take.
+    Batched,
+    /// A leader has listed that batch in a slot that is still open, or a ledger has accepted the append.
+    Listed,
+}

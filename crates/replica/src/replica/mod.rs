@@ -9,6 +9,7 @@ mod dispatch;
 mod release;
 mod turn;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,8 +30,8 @@ use crate::mempool::Mempool;
 use crate::recovery::{Advice, Records, Recovery};
 use crate::seals::Seals;
 use crate::{
-    Answer, Config, Counters, Effect, Envelope, Evidence, Halt, Listened, Message, Now, Recovered,
-    Shares, Stage, Status, Storage, TryLater, Vote,
+    Answer, Config, Counters, Effect, Envelope, Evidence, Halt, Listened, Message, Now, Progress,
+    Recovered, Shares, Stage, Status, Storage, TryLater, Vote,
 };
 
 pub struct Replica {
@@ -189,6 +190,25 @@ impl Replica {
     /// [`Replica::payment`] goes through all recent ones.
     pub fn confirmed_after(&self, id: &Hash, sequence: u64) -> Option<Answer> {
         self.shared.chain().confirmed_after(id, sequence)
+    }
+
+    /// How far each of these appends has come, whichever node was given it. A node that is behind or cut off cannot say.
+    pub fn progress(
+        &mut self,
+        now: Now,
+        ids: &[Hash],
+    ) -> Result<Result<Vec<Progress>, TryLater>, Halt> {
+        self.shared.set_time(now);
+        if let Some(why) = self.refusal(now).filter(|it| *it != TryLater::Overloaded) {
+            return Ok(Err(why));
+        }
+        let cx = &mut self.shared.context();
+        let mut seen = BTreeMap::from_iter(ids.iter().map(|id| match cx.chain.look_up(id) {
+            Some(Answer::Confirmed { .. }) => (*id, Progress::Listed),
+            _ => (*id, Progress::Unseen),
+        }));
+        self.availability.note_progress(cx, &mut seen)?;
+        Ok(Ok(ids.iter().map(|id| seen[id]).collect()))
     }
 
     pub fn output(&mut self, number: u64) -> Result<OutputState, Halt> {

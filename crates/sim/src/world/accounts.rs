@@ -2,6 +2,7 @@
 
 use trellis_ledger::accounts::Outcome;
 use trellis_ledger::{Hash, Payment, PublicKey, SecretKey};
+use trellis_replica::Progress;
 
 use super::World;
 use crate::event::Event;
@@ -24,6 +25,17 @@ impl World {
     /// The ledger that applied this payment or settled this transfer, and its first output.
     pub fn confirmation(&self, id: &Hash) -> Option<(u64, u64)> {
         self.chain.confirmed.get(id).copied()
+    }
+
+    /// What the machine says of these appends. It is empty if that cannot say, or is not running.
+    pub fn progress(&mut self, at: usize, ids: &[Hash]) -> Vec<Progress> {
+        let machine = &mut self.machines[at];
+        let Some(process) = machine.process.as_ref() else {
+            return Vec::new();
+        };
+        let now = machine.clock(self.now_ms, process.steady_offset_ms);
+        let seen = (machine.process.as_mut()).and_then(|it| it.replica.progress(now, ids).ok());
+        seen.and_then(Result::ok).unwrap_or_default()
     }
 
     /// The present admin key of a firm in the chain's map.

@@ -7,6 +7,7 @@ mod margins;
 mod network;
 mod node;
 mod payments;
+mod progress;
 mod receipts;
 mod statement;
 mod stream;
@@ -87,6 +88,7 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(accounts::account))
         .routes(routes!(accounts::sealed_accounts))
         .routes(routes!(accounts::ledger_effects))
+        .routes(routes!(progress::progress))
         .routes(routes!(trust::trust_map))
         .routes(routes!(trust::map_changes))
         .routes(routes!(trust::edits, trust::submit_edit))

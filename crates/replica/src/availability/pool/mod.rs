@@ -3,6 +3,7 @@
 
 mod fair_share;
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{Batch, BatchRef, Checked, Hash, PublicKey, State, check_authors};
@@ -44,6 +45,8 @@ pub(super) struct Held {
     pub was_fetched: bool,
     /// The first open slot with a valid proposal that lists it.
     pub listed_in: Option<u64>,
+    /// The ids of the appends in it, once a client has asked after any.
+    pub appends: OnceCell<Vec<Hash>>,
 }
 
 impl Held {
@@ -59,7 +62,19 @@ impl Held {
             arrived_ms: 0,
             was_fetched: false,
             listed_in: None,
+            appends: OnceCell::new(),
         }
+    }
+
+    pub fn appends(&self, network: &Hash) -> &[Hash] {
+        self.appends.get_or_init(|| {
+            let payments = self.batch.payments().enumerate();
+            let actions = payments.filter(|(_, it)| it.account().is_some());
+            Vec::from_iter(actions.map(|(place, it)| match &self.checked {
+                Some(checked) => checked[place].id(),
+                None => it.id(network),
+            }))
+        })
     }
 
     /// Whether a ledger after `state` could take it, and the log would still bring it back after a restart.
@@ -221,7 +236,12 @@ impl Pool {
         lists.map(|lists| lists.concat())
     }
 
-    /// The batches that a leader would list, and that no open slot has listed yet.
+    /// The batches that a leader would list, or has.
+    pub fn listable(&self, state: &State) -> impl Iterator<Item = &Held> {
+        self.held.values().filter(|held| held.may_be_listed(state))
+    }
+
+    /// Those that no open slot has listed yet.
     pub fn unlisted(&self, state: &State) -> impl Iterator<Item = &Batch> {
         let unlisted = self.held.values().filter(|held| held.listed_in.is_none());
         unlisted

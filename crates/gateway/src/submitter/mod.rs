@@ -1,7 +1,9 @@
-//! Sends appends and sweeps to nodes.
+//! Sends payments to nodes. Sending is always safe and never final: only a ledger ends it.
 //!
-//! A node can say that it has taken a payment on, and then drop or delay it. An append carries hundreds of orders, so each goes
-//! to two nodes at once, and one such node costs no time. Sending is always safe and never final: only a ledger ends it.
+//! A node can say that it has taken a payment on, and then drop or delay it. The writer's [`appends`] are most of the ledger's
+//! bytes, so each goes to one node while another watches. Sweeps and the like are rare, and simply go to two at once.
+
+pub mod appends;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,12 +29,7 @@ impl Submitter {
         }
     }
 
-    /// It returns at once. `attempts` is how often the payment was sent before.
-    pub fn send(&self, payment: Payment, attempts: usize) {
-        self.send_all(vec![payment], attempts);
-    }
-
-    /// For as many as fit in one request to a node.
+    /// For as many as fit in one request to a node. It returns at once. `attempts` is how often they were sent before.
     pub fn send_all(&self, payments: Vec<Payment>, attempts: usize) {
         for copy in 0..COPIES.min(self.nodes.len()) {
             // Each copy has its own share of the nodes, and each attempt begins with the next of those.
