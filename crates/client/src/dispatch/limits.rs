@@ -10,7 +10,9 @@ pub const RECHECK_MS: u64 = 200;
 pub const USUAL_WAIT_MS: u64 = 1_000;
 /// ...up to this.
 pub const MOST_SLACK_MS: u64 = 16_000;
-/// While there is slack, it takes this many appends to pay for a second copy...
+/// A lying lookout could use up any ration of copies, so there is none until the slack is this long.
+pub const RATIONED_SLACK_MS: u64 = 2_000;
+/// From then on it takes this many appends to pay for a second copy...
 pub const APPENDS_PER_COPY: u64 = 16;
 /// ...and this many copies can be saved up.
 pub const SAVED_COPIES: u64 = 16;

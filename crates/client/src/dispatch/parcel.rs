@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use trellis_ledger::{Hash, Payment};
 
 use super::limits::{
-    APPENDS_PER_COPY, BATCHED_MS, LISTED_MS, MOST_BACKOFF_MS, RECHECK_MS, SAME_OFFER_MS,
+    APPENDS_PER_COPY, BATCHED_MS, LISTED_MS, MOST_BACKOFF_MS, RATIONED_SLACK_MS, RECHECK_MS,
+    SAME_OFFER_MS,
 };
 use super::{Errand, Why};
 use crate::api::Progress;
@@ -143,7 +144,9 @@ impl Parcel {
     /// No lookout has seen it in time. In a slow network that is seldom the packer's fault, so a copy then takes `credit`.
     pub fn end_watch(&mut self, lookout: Option<usize>, credit: &mut u64) {
         self.watch = Watch::Over { lookout };
-        if let Some(left) = credit.checked_sub(APPENDS_PER_COPY * u64::from(self.slack_ms > 0)) {
+        if let Some(left) =
+            credit.checked_sub(APPENDS_PER_COPY * u64::from(self.slack_ms >= RATIONED_SLACK_MS))
+        {
             (*credit, self.wanted) = (left, 2);
         }
     }

@@ -218,3 +218,10 @@ fn a_node_that_refuses_is_offered_about_one_append_a_second_however_many_wait() 
     let tally = run(&[Overloaded; 3], 5_000, |_| 0);
     assert!(tally.offers <= 3 * 50, "{} offers in 35 s", tally.offers);
 }
+
+#[test]
+fn false_alarms_do_not_use_up_the_copies_that_a_slightly_slow_network_needs() {
+    let queue_ms = 250;
+    let cost_ms = run(&[Withholds, Honest], 60_000, |_| queue_ms).worst_cost_ms() - queue_ms;
+    assert!(cost_ms < 1_000, "it cost {cost_ms} ms");
+}
