@@ -9,6 +9,7 @@
 //!
 //! Tell a [`Dispatcher`] what has happened. Then do what [`Dispatcher::poll`] returns, and poll again by [`Dispatcher::wake_ms`].
 
+mod errand;
 mod limits;
 mod node;
 mod parcel;
@@ -19,6 +20,7 @@ use std::collections::BTreeMap;
 
 use trellis_ledger::{Hash, Payment};
 
+pub use self::errand::{Errand, Offered, Why};
 use self::limits::{
     APPENDS_PER_COPY, LEAST_RESEND_MS, LONGEST_RESEND_MS, MOST_SLACK_MS, POLL_TOGETHER_MS,
     SAVED_COPIES, USUAL_WAIT_MS,
@@ -26,51 +28,6 @@ use self::limits::{
 use self::node::{Node, Sample};
 use self::parcel::{Parcel, Watch};
 use crate::api::{MAX_PROGRESS_IDS, Progress};
-
-/// A request to make. Nodes go by their places in the caller's list. Each must be answered, if only with a failure.
-#[derive(Clone, Debug)]
-pub enum Errand {
-    /// Submit the append, and call [`Dispatcher::on_offer`].
-    Offer {
-        /// Where to.
-        node: usize,
-        /// The append's id.
-        id: Hash,
-        /// The append.
-        payment: Payment,
-        /// Which copy it is.
-        why: Why,
-    },
-    /// Ask for the appends' progress, and call [`Dispatcher::on_progress`].
-    Ask {
-        /// The lookout.
-        node: usize,
-        /// The appends' ids.
-        ids: Vec<Hash>,
-    },
-}
-
-/// Why an append is offered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Why {
-    /// No node has taken it on yet.
-    First,
-    /// No lookout has seen its packer pass it on in time.
-    Second,
-    /// No ledger has taken it in twice the time that the last one took.
-    Again,
-}
-
-/// What came of an offer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Offered {
-    /// The node says that it has it.
-    Taken,
-    /// The node said no, or could not be reached.
-    Refused,
-    /// It may only be slow, so its lookout decides.
-    Unanswered,
-}
 
 /// One account's appends in flight, and what is known of the nodes.
 pub struct Dispatcher {

@@ -1,6 +1,6 @@
 //! What the dispatcher has learnt of one node.
 
-use super::Offered;
+use super::errand::Offered;
 use super::limits::{
     BLIND_MS, FIRST_PAUSE_MS, FIRST_PENALTY_MS, FORGIVEN_MS, LONGEST_PAUSE_MS, LONGEST_PENALTY_MS,
     SAMPLE_LIFE_MS,

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{Hash, Payment};
 
+use super::errand::{Errand, Why};
 use super::limits::{
     APPENDS_PER_COPY, BATCHED_MS, LISTED_MS, MOST_BACKOFF_MS, RATIONED_SLACK_MS, RECHECK_MS,
     SAME_OFFER_MS,
 };
-use super::{Errand, Why};
 use crate::api::Progress;
 
 /// Ages count from when the packer got it.
