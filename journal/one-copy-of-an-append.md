@@ -36,7 +36,7 @@ A lookout sees the same in both. The gateway can tell them apart, since a slow n
 | That ration only from 2 s of slack on | 3.5% | 12% |
 
 Karn's rule by itself failed: once every append had been sent again there were no samples, and the timeout never grew. A budget of copies that is always in force was rejected, since a lying lookout could spend it with false alarms, and then withhold.
-The first ration had that very flaw at ordinary waits of 1.1 s: in the lab a node that was cut off from its peers cost 3 s, and in the model 2.2 s. Hence the last row, which the model holds to under 1 s. That lab run was not repeated.
+The first ration had that very flaw at ordinary waits of 1.1 s: in the lab a node that was cut off from its peers cost 3 s, and in the model 2.2 s. Hence the last row, which the model holds to under 1 s.
 Two liars, as packer and lookout, first cost 15 s, because the honest third node had been blamed as often as they. A round now goes first to nodes that have not failed that append, and they cost 2.3 s.
 
 ## Downloads
@@ -58,8 +58,13 @@ The costs in waiting are from the simulator, with seven firms and 100 appends (`
 | Lets its batches reach two peers | 170, 640 | 5, 6 |
 | Forks its lane | 660, 195 | 8, 5 |
 
-On real processes, at 40 orders a second, the slowest payment within a firm took 1.33 s when calm, 1.21 s while the largest firm's first node hung, 1.29 s while it withheld batches, and 1.24 s after it was killed. That is one noisy run, with about 40 such payments in each phase.
-In it 73 appends got a second copy and 7 were sent again. The old gateways sent 309 again.
+On real processes, at 40 orders a second on `small.toml`, the largest firm's first node failed for 2 s at a time. These are the slowest of 30 to 60 payments within a firm, in seconds. Each row is one run, so differences of 0.3 s are noise.
+
+| Gateways | Calm | It hangs | It is cut off from its peers | It withholds batches | It is killed | Second copies, and appends sent again |
+| --- | --- | --- | --- | --- | --- | --- |
+| Two copies | 1.49 | 1.10 | 1.27 | 2.52 | 1.32 | All, and 309 |
+| One, with the first ration | 1.33 | 1.21 | **3.04** | 1.29 | 1.24 | 73 and 7 |
+| One | 1.29 | 1.22 | 1.20 | 1.50 | 1.19 | 109 and 0 |
 
 ## What is left
 
