@@ -203,7 +203,7 @@ func scopesAndPartnersAreEnforced(t *trial) {
 		}
 	})
 	sender := t.gateway(a, url(a), partnership(a, b, "http://"+wiretap))
-	receiver := t.gateway(b, url(b), partnership(b, a, "")+"[remittances.limits]\nunpaid_payees_per_day = 5\n")
+	receiver := t.gateway(b, url(b), partnership(b, a, "")+"[remittances.limits]\nlook_ups_per_day = 5\n")
 	outsider := t.gateway(c, url(c), partnership(c, b, ""))
 	lacking := map[string]string{}
 	for _, scope := range scopes {
@@ -247,10 +247,12 @@ func scopesAndPartnersAreEnforced(t *trial) {
 	sender.confirm("POST /v1/remittances#fees", object{"from": "maria", "amount": "25", "asset": "USD", "firm": "b", "to": phone(0),
 		"details": object{"purpose": "school fees"}})
 	receiver.awaitBalance("payee-0", "USD", "25.00")
-	require(lookUp(outsider, 0).Name == "", "a firm that is no partner got a name")
+	require(lookUp(outsider, 0).MaskedName == "", "a firm that is no partner got a name")
 	named := 0
 	for i := 1; i < 10; i++ {
-		if lookUp(sender, i).Name != "" {
+		found := lookUp(sender, i)
+		require(found.Name == "", "a partner got a whole name that it had not paid for")
+		if found.MaskedName != "" {
 			named++
 		}
 	}
@@ -277,7 +279,7 @@ func scopesAndPartnersAreEnforced(t *trial) {
 	t.trellis("gateway", "certify", "--network", t.Hash.String(), "--firm", "a", "--key", "c/admin.key", "--out", file, "--gateway-key", certificate.Key)
 	sender.start()
 	await("only its certificate kept the gateway from being ready", sender.ready, func(r reply) bool { return has(r, "not signed by the admin key") })
-	require(lookUp(sender, 0).Name == "", "a gateway that its firm has not certified got a name")
+	require(lookUp(sender, 0).MaskedName == "", "a gateway that its firm has not certified got a name")
 }
 
 // A remittance leaves one record at both firms, a freeze is shown and obeyed, a large payment needs a second approver, and a

@@ -185,6 +185,7 @@ type reply struct {
 	Header http.Header `json:"-"`
 
 	ID, Status, Code, Reason, Stage, Address, Kind, Amount, Asset, Name string
+	MaskedName                                                          string `json:"masked_name"`
 	Retry, Unpaid, Serving, Frozen                                      bool
 	Ledger, Applied, Fence                                              uint64
 	FirstOutput                                                         uint64 `json:"first_output"`

@@ -50,13 +50,13 @@ test("offers that an outage left unpaid stop no later remittance", async () => {
 test("a customer who looks up stale payees leaves a share for the others", async () => {
   await Promise.all(["nosy", "ann"].map((id) => south.addCustomer(id)));
   assert.equal(await useUp(south, "nosy"), ALLOWANCE / 2);
-  assert.equal((await lookUp(south, "bea", "ann")).name, "bea");
+  assert.equal((await lookUp(south, "bea", "ann")).masked_name, "b***");
 });
 
 knownBug(1144, test)("so do any number of such customers together", async () => {
   for (const id of PAYEES) await south.addCustomer(id).then(() => useUp(south, id));
   await south.addCustomer("honest");
-  assert.equal((await lookUp(south, "cy", "honest")).name, "cy");
+  assert.equal((await lookUp(south, "cy", "honest")).masked_name, "c***");
 });
 
 knownBug(1147, test)("a partner gets no new allowance from a restore that loses the spare copy too", { timeout: 600_000 }, async () => {

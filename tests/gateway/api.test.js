@@ -121,7 +121,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
     test("a remittance reaches a phone number at the quoted price, and the sender's name only the payee's firm", async () => {
       await north.addCustomer("hal", { name: "Hal Jordan" }, { USD: "100" });
       await east.addCustomer("ida", { phone: "+254700000001", name: "Ida Wanjiru" });
-      assert.deepEqual(await north.call("GET", "/v1/firms/east/payees/+254700000001"), { name: "Ida Wanjiru" });
+      assert.equal((await north.call("GET", "/v1/firms/east/payees/+254700000001")).masked_name, "I*** W***");
       const { quote, received_amount } = await north.call("POST", "/v1/quotes", { amount: "10.01", asset: "USD", payee_asset: "KES" });
       assert.equal(received_amount, "1293.79");
       const paid = await north.settle("/v1/remittances", toKes("hal", "+254700000001", "10.01", { quote, details: { purpose: "school" } }));
@@ -156,7 +156,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
       await tapped.addCustomer("sal", { name: "Sal Sender" }, { USD: "1" });
       await east.addCustomer("tom", { phone: "+254700000007", name: "Tom Payee" });
 
-      assert.deepEqual(await tapped.call("GET", "/v1/firms/east/payees/+254700000007"), { name: "Tom Payee" });
+      assert.equal((await tapped.call("GET", "/v1/firms/east/payees/+254700000007")).masked_name, "T*** P***");
       const request = { ...usd("sal", "+254700000007", "1"), firm: "east", details: { passport: "X1234567" } };
       assert.equal((await tapped.settle("/v1/remittances", request)).status, "confirmed");
       const decoded = overheard.flatMap((message) => message.split('"')).map((part) => Buffer.from(part, "base64"));

@@ -104,7 +104,7 @@ test("strangers' idle connections make way for partners and the back end, and ar
       open++;
     }
   }
-  assert.equal((await east.call("GET", "/v1/firms/north/payees/ann")).name, "Ann");
+  assert.equal((await east.call("GET", "/v1/firms/north/payees/ann")).masked_name, "A***");
   assert.ok(await north.balances("ann"));
   assert.ok(open < 2 * FLOOD, "the oldest have been pushed out");
   await eventually("all are closed", () => open === 0, 60_000);

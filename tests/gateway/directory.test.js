@@ -154,7 +154,6 @@ for (const [kind, open] of Object.entries({ SQLite: sqliteFile, PostgreSQL: star
       const nameIn = ({ ivms101 }) => ivms101.beneficiary.beneficiaryPerson[0].naturalPerson.name.nameIdentifier[0].primaryIdentifier;
       assert.deepEqual(paid.map(nameIn).sort(), [...Array(6 - NAMES).fill("(withheld)"), ...Array(NAMES).fill("Wanjiru Kamau")]);
       assert.deepEqual((await Promise.all(people.slice(0, 6).map((it) => remit(it)))).map(nameIn), paid.map(nameIn));
-      assert.equal((await sender.send("GET", `/v1/firms/east/payees/${people[5].phone}`)).body.code, "too_many_look_ups");
     });
 
     await t.test("look-ups count whether they are paid, unpaid or miss, a repeat is free, and one sender gets half", async () => {

@@ -218,7 +218,7 @@ test("the API and the partners' port speak TLS, and a partner's certificate is c
   };
   assert.equal((await lookUpAfterRestart()).code, "partner_unavailable");
   await prepend(firm.config, 'ca_file = "tls.pem"');
-  assert.deepEqual(await lookUpAfterRestart(), { name: "Ida" });
+  assert.deepEqual(await lookUpAfterRestart(), { name: "Ida", masked_name: "I***" });
 });
 
 test("it goes on through another node while its first is frozen", async (t) => {

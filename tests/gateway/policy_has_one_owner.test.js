@@ -121,7 +121,7 @@ test("a partner that a reload has added is waited for, and a master copy with an
 
   await writeFile(firm.config, master);
   await reload(gateway, RELOADED);
-  assert.equal((await east.send("GET", "/v1/firms/south/payees/ann")).body.name, undefined);
+  assert.equal((await east.send("GET", "/v1/firms/south/payees/ann")).body.masked_name, undefined);
   assert.equal((await firm.settle("/v1/remittances", remittance)).code, "unknown_firm");
 });
 

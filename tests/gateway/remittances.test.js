@@ -127,10 +127,10 @@ test("a payroll can have more new payees in flight than may stay unpaid, and eac
   assert.ok(paid.every(({ status, ivms101 }) => status === "confirmed" && JSON.stringify(ivms101).includes("Dora")));
 });
 
-test("offers that are never paid buy no more names than look-ups would, and their details are deleted", async () => {
+test("offers that are never paid buy no name, and their details are deleted", async () => {
   const offers = Array.from({ length: 20 }, (_, place) => offerOf(east, announcement(`worker${place}`, { details: { purpose: "never paid" } })));
   const answers = await linkTo(east).askAll(await Promise.all(offers));
-  assert.equal(answers.filter((it) => JSON.stringify(it).includes("Dora")).length, ALLOWANCE);
+  assert.equal(answers.filter((it) => JSON.stringify(it).includes("Dora")).length, 0);
   const kept = async (text) => (await east.database.query(`SELECT id FROM personal_details WHERE details LIKE '%${text}%'`)).length;
   assert.equal(await kept("never paid"), 20);
   const references = (await Promise.all(offers)).map(({ offer }) => liar.rival.transferId(offer, liar.rival.account, movesOf(liar.rival.account, offer.path)).slice(0, 32));

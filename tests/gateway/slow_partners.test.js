@@ -1,5 +1,5 @@
 // Partners that are slow, and links that repeat or hold up messages, cost a remittance no more than they must.
-// North sends, east has the payee, and south is the desk.
+// North sends, east has the payee, and south is the desk. East names its payee before it is paid.
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
@@ -22,7 +22,7 @@ before(async () => {
   const network = await startNetwork(site);
   const firm = (name, options) => new Firm(site, network, name, sqliteFile(site, name), options);
   north = firm("north", { remittances: 'default_desk = "south"' });
-  east = firm("east", { remittances: 'phone_prefixes = ["+254"]\nlimits = { look_ups_per_day = 10 }', screens: true });
+  east = firm("east", { remittances: 'phone_prefixes = ["+254"]\nfull_names = ["north"]\nlimits = { look_ups_per_day = 10 }', screens: true });
   south = firm("south", { remittances: 'desk_customer = "desk"', screens: true });
   [toEast, toSouth] = await Promise.all([east, south].map((it) => frontOf(site, it)));
   await Promise.all([north.setUp([north, toEast, toSouth]), east.setUp([north]), south.setUp([north])]);

@@ -150,16 +150,20 @@ pub struct Remittances {
     /// By partner, the most that it is believed to serve. Any other is believed if it claims only one country.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub believed_prefixes: BTreeMap<String, Vec<PhonePrefix>>,
+    /// The partners that are told a payee's whole name before they have paid.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub full_names: Vec<String>,
     #[serde(default)]
     pub limits: PartnerLimits,
 }
 
 impl Remittances {
-    fn check_prefixes(&self) -> Result<(), SetupError> {
-        let mut bounded = self.believed_prefixes.keys();
+    fn check_directory(&self) -> Result<(), SetupError> {
+        let bounded = (self.believed_prefixes.keys()).map(|it| ("believed_prefixes", it));
+        let mut named = bounded.chain(self.full_names.iter().map(|it| ("full_names", it)));
         Err(SetupError::Config(
-            match bounded.find(|it| !self.partners.contains_key(*it)) {
-                Some(firm) => format!("`believed_prefixes` names {firm}, which is no partner"),
+            match named.find(|(_, firm)| !self.partners.contains_key(*firm)) {
+                Some((setting, firm)) => format!("`{setting}` names {firm}, which is no partner"),
                 None if self.phone_prefixes.len() > MOST_PREFIXES => {
                     format!("`phone_prefixes` has more than {MOST_PREFIXES}; give shorter ones")
                 }
@@ -169,30 +173,78 @@ impl Remittances {
     }
 }
 
-/// What each partner is allowed.
+/// What each partner is allowed. A daily limit that is not set grows with what the partner pays.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PartnerLimits {
-    /// At each gateway. One has room for 2 KB, which is about two remittances.
+    /// At each gateway, beside those that its paid remittances earn. One has room for 2 KB, which is about two remittances.
     pub requests_per_s: NonZeroU32,
-    /// How many new payees it may ask about in a day without paying them.
-    pub unpaid_payees_per_day: u32,
+    /// How many payees it may name in a day that are nobody. A hundred customers that it offers money and never pays count as one.
+    pub unpaid_payees_per_day: Option<u32>,
     /// The same for the rows of its payouts, which count apart.
-    pub unpaid_payout_payees_per_day: u32,
-    /// How many phone numbers it may look up in a day for a masked name, whether it pays them or not.
-    pub look_ups_per_day: u32,
-    /// How many more customers' whole names it may learn in a day, whether it pays them or not.
-    pub names_per_day: u32,
+    pub unpaid_payout_payees_per_day: Option<u32>,
+    /// How many payees it may look up in a day.
+    pub look_ups_per_day: Option<u32>,
+    /// How many more customers' whole names it may learn in a day, even by paying them.
+    pub names_per_day: Option<u32>,
+}
+
+/// No fixed number suits both a partner that pays ten people a day and one that pays thousands a second.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DailyLimit {
+    least: u32,
+    per_hundred_paid: u32,
+}
+
+impl DailyLimit {
+    pub fn fixed(least: u32) -> DailyLimit {
+        DailyLimit {
+            least,
+            per_hundred_paid: 0,
+        }
+    }
+
+    fn unless_set(set: Option<u32>, least: u32, per_hundred_paid: u32) -> DailyLimit {
+        let growing = DailyLimit {
+            least,
+            per_hundred_paid,
+        };
+        set.map_or(growing, DailyLimit::fixed)
+    }
+
+    pub fn grows(self) -> bool {
+        self.per_hundred_paid > 0
+    }
+
+    /// For a partner that has `paid` that many remittances today and yesterday.
+    pub fn after(self, paid: i64) -> i64 {
+        i64::from(self.least) + paid * i64::from(self.per_hundred_paid) / 100
+    }
+}
+
+impl PartnerLimits {
+    /// Outside payouts, and in them.
+    pub fn unpaid_payees(&self) -> [DailyLimit; 2] {
+        [
+            DailyLimit::unless_set(self.unpaid_payees_per_day, 1_000, 20),
+            DailyLimit::unless_set(self.unpaid_payout_payees_per_day, 10_000, 20),
+        ]
+    }
+
+    /// Where ten firms serve one prefix, each hears ten numbers for one that is its own.
+    pub fn look_ups(&self) -> DailyLimit {
+        DailyLimit::unless_set(self.look_ups_per_day, 100_000, 2_000)
+    }
 }
 
 impl Default for PartnerLimits {
     fn default() -> PartnerLimits {
         PartnerLimits {
             requests_per_s: const { NonZeroU32::new(5_000).unwrap() },
-            unpaid_payees_per_day: 1_000,
-            unpaid_payout_payees_per_day: 10_000,
-            look_ups_per_day: 100_000,
-            names_per_day: 10_000,
+            unpaid_payees_per_day: None,
+            unpaid_payout_payees_per_day: None,
+            look_ups_per_day: None,
+            names_per_day: None,
         }
     }
 }
@@ -445,7 +497,7 @@ impl Config {
         location::check(&self.database)?;
         self.remittances
             .iter()
-            .try_for_each(Remittances::check_prefixes)?;
+            .try_for_each(Remittances::check_directory)?;
         let mut names = BTreeSet::new();
         if let Some(Token { name, .. }) = self.tokens.iter().find(|it| !names.insert(&it.name)) {
             return refuse(format!("two tokens are called {name}; rename one"));

@@ -229,7 +229,7 @@ pub struct RemittanceRequest {
     pub firm: String,
     /// The payee's id or phone number at that firm.
     pub to: String,
-    /// From `/v1/payees/{phone}`, for this `firm` and the number in `to`. If that is no longer the same person's, the remittance gets `payee_changed`.
+    /// From a look-up, for this `firm` and the number in `to`. If that is no longer the same person's, the remittance gets `payee_changed`.
     pub payee_token: Option<PayeeToken>,
     /// What the sender pays.
     pub amount: String,
@@ -380,8 +380,14 @@ impl Particulars {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Payee {
-    /// For the sender to check before paying.
+    /// Null unless that firm tells yours whole names before a payment.
     pub name: Option<String>,
+    /// For the sender to check before paying. Null if the firm has no name for its customer.
+    #[schema(example = "Wa*** K***")]
+    pub masked_name: Option<String>,
+    /// For a phone number. Pass it with a remittance to this firm and number, which then pays this person or nobody.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub payee_token: Option<PayeeToken>,
 }
 
 #[derive(Clone, Debug, Deserialize, ToSchema)]

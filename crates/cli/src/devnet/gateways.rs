@@ -97,6 +97,7 @@ pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
                         .transpose()?,
                 ),
                 believed_prefixes: BTreeMap::new(),
+                full_names: Vec::new(),
                 desk_customer: (place == DESK).then(|| CUSTOMERS[DESK].id.into()),
                 treasury_customers: vec!["float".into()],
                 reserve_customer: (place == DESK).then(|| "reserve".into()),

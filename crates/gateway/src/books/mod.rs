@@ -104,7 +104,7 @@ pub use self::payments::{kind_of, payee_in};
 use self::putting_back::PuttingBack;
 pub use self::refusals::{MARK, RefusalFilter, RefusalPage};
 pub use self::remittances::{
-    Asker, Described, Disclosure, Draw, Inquiries, Inquiry, Offered, Offers, Penalty, Price,
+    Admission, Asker, Described, Draw, Drawn, Inquiries, Inquiry, Offered, Offers, Penalty, Price,
     Ration, Recall, Recalled, Sought, Tariff, Told, as_banks_print, issuers_order_id,
     owner_of_credit, redemption_id,
 };

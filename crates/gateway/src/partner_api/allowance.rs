@@ -26,6 +26,10 @@ pub const FAILED_QUESTION_BYTES: usize = 5 * PART_BYTES;
 const WAITING_PARTS: usize = 4_096;
 /// A partner that has been quiet may send this much time's worth of requests without a pause.
 const BURST: Duration = Duration::from_millis(100);
+/// A paid remittance earns this many requests, which covers its look-up, its offer and the question about its payee.
+const PARTS_PER_PAYMENT: u32 = 2;
+/// How many of those a partner can save up.
+const MOST_EARNED: u32 = 32_768;
 
 pub struct Allowance {
     pub(super) connections: PartnerShare,
@@ -35,6 +39,7 @@ pub struct Allowance {
     at_once: Semaphore,
     waiting: Semaphore,
     owed: AtomicU32,
+    earned: AtomicU32,
 }
 
 impl Allowance {
@@ -47,6 +52,7 @@ impl Allowance {
             at_once: Semaphore::new(AT_ONCE),
             waiting: Semaphore::new(WAITING_PARTS),
             owed: AtomicU32::new(0),
+            earned: AtomicU32::new(0),
         }
     }
 
@@ -57,15 +63,32 @@ impl Allowance {
             let _place = self.waiting.try_acquire_many(parts).ok()?;
             let permit = self.at_once.acquire().await.ok()?;
             let mut next_turn = self.next_turn.lock().await;
-            *next_turn += self.owed.swap(0, Ordering::Relaxed) * self.interval;
+            *next_turn += self.time_for(self.owed.swap(0, Ordering::Relaxed));
             if *next_turn > Instant::now() + BURST {
                 sleep_until(*next_turn - BURST).await;
             }
-            *next_turn = Instant::now().max(*next_turn) + parts * self.interval;
+            *next_turn = Instant::now().max(*next_turn) + self.time_for(parts);
             Some(permit)
         };
         let permit = timeout(REPLY_TIME, wait).await.ok().flatten();
         permit.ok_or_else(|| ErrorCode::TryLater.because("this firm has sent it too many requests"))
+    }
+
+    /// For `paid` more remittances. So the rate limits only what leads to no payment.
+    pub fn earn(&self, paid: u32) {
+        self.change_earned(|it| MOST_EARNED.min(it + paid * PARTS_PER_PAYMENT));
+    }
+
+    fn time_for(&self, parts: u32) -> Duration {
+        let earned = self.change_earned(|it| it.saturating_sub(parts));
+        parts.saturating_sub(earned) * self.interval
+    }
+
+    /// Returns what it was.
+    fn change_earned(&self, change: impl Fn(u32) -> u32) -> u32 {
+        let (Ok(before) | Err(before)) =
+            (self.earned).fetch_update(Ordering::Relaxed, Ordering::Relaxed, |it| Some(change(it)));
+        before
     }
 
     /// For a request that turns out to count as that much longer. The next one waits for it.
@@ -89,6 +112,16 @@ mod tests {
             drop(allowance.turn(1).await.unwrap());
         }
         assert_eq!(began.elapsed(), Duration::from_secs(5));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_that_payments_have_earned_come_on_top() {
+        let (allowance, began) = (Allowance::new(100.try_into().unwrap()), Instant::now());
+        allowance.earn(200);
+        for _ in 0..=510 {
+            drop(allowance.turn(1).await.unwrap());
+        }
+        assert_eq!(began.elapsed(), Duration::from_secs(1));
     }
 
     #[tokio::test(start_paused = true)]

@@ -8,12 +8,13 @@ use tokio::time::{Instant, timeout, timeout_at};
 use trellis_books::records::{Credit, Reason};
 use trellis_books::{Decision, Grounds, Id, Request};
 
+use super::authorized::Authorized;
 use super::desk::{Desk, Priced};
 use super::issuer::Issuer;
 use super::payee::{Payees, Welcome};
 use super::present::Present;
 use super::turns::{Turn, Turns};
-use crate::books::{Books, Disclosure, Offered, Offers};
+use crate::books::{Books, Offered, Offers};
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::intake::Intake;
@@ -30,6 +31,7 @@ pub struct Authorizer {
     pub(super) payees: Arc<Payees>,
     pub(super) desk: Arc<Desk>,
     pub(super) intake: Intake,
+    pub(super) authorized: Authorized,
     partners: Arc<Partners>,
     offers: Offers,
     turns: Turns,
@@ -49,6 +51,7 @@ impl Authorizer {
             desk,
             intake,
             partners,
+            authorized: Authorized::default(),
             offers: Offers::new(books),
             turns: Turns::default(),
         }
@@ -128,18 +131,26 @@ impl Authorizer {
         {
             self.books.see_out_request(request).await?;
         }
-        let described = welcome.map(|it| (it.described, it.disclosure));
-        match (sent, described) {
+        match (sent, welcome) {
             (None, _) => Ok(Acceptance::PriceChanged),
-            (Some(Decision::Done), Some((Some(_), Disclosure::OncePaid))) => {
-                Ok(Acceptance::NamedOncePaid)
-            }
-            (Some(Decision::Done), described) => Ok(Acceptance::Authorized(
-                described.and_then(|it| it.0.map(Box::new)),
-            )),
+            (Some(Decision::Done), None) => Ok(Acceptance::Authorized(None)),
+            (Some(Decision::Done), Some(welcome)) => Ok(self.accept(firm, reference, welcome)),
             // The same offer has come before, when its payee was another person. The recorded credit says who is paid.
             (Some(Decision::Other), Some(_)) => Ok(Acceptance::NamedOncePaid),
             (Some(decision), _) => Err(declined(decision)),
+        }
+    }
+
+    /// An offer costs nothing, since its transfer need never be initiated. So only a payment buys the payee's name.
+    fn accept(&self, firm: &str, reference: Id, welcome: Welcome) -> Acceptance {
+        let (credit, payee) = (welcome.credit, welcome.described.map(Box::new));
+        if let Some(details) = credit.details {
+            self.authorized.note(details, reference, payee.clone());
+        }
+        // Whoever has the code of an open request can read the name already.
+        match payee.is_none() || credit.request.is_some() || self.payees.naming.trusts(firm) {
+            true => Acceptance::Authorized(payee),
+            false => Acceptance::NamedOncePaid,
         }
     }
 

@@ -4,6 +4,7 @@ use tokio::time::{Instant, timeout_at};
 use trellis_books::records::{Credit, Source};
 use trellis_books::{Books as Rows, Id};
 
+use super::authorized::Authorized;
 use crate::books::Books;
 use crate::error::Reply;
 use crate::ivms101::Person;
@@ -27,12 +28,20 @@ pub async fn await_any(books: &Books, firm: &str, sent: Vec<Sent>) -> Reply<()> 
     Ok(())
 }
 
-pub async fn find(books: &Books, firm: &str, sent: Sent) -> Reply<Beneficiary> {
+pub async fn find(
+    books: &Books,
+    authorized: &Authorized,
+    firm: &str,
+    sent: Sent,
+) -> Reply<Beneficiary> {
     let firm = firm.to_owned();
     let kept = books.look(move |rows| paid_by(rows, &firm, sent)?.details);
     let Some(details) = kept.await? else {
         return Ok(Beneficiary::NotYet);
     };
+    if let Some(payee) = authorized.payee(details) {
+        return Ok(Beneficiary::Paid(Some(payee)));
+    }
     let details = books
         .details(details)
         .await?

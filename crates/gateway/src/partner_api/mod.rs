@@ -1,6 +1,7 @@
 //! Answering other firms' gateways, as a payee's firm and as an exchange desk.
 
 mod allowance;
+mod authorized;
 mod authorizer;
 mod beneficiaries;
 mod desk;
@@ -16,7 +17,7 @@ mod replays;
 mod turns;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, FromRequest, Request, State};
@@ -24,7 +25,7 @@ use axum::routing::post;
 use axum::{Extension, Json, Router};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use trellis_books::{Authority, Id};
 use trellis_net::Connection;
 
@@ -51,6 +52,7 @@ use crate::policy::InForce;
 
 /// So that one slow answer does not make the partner give up on the others in its message.
 const ANSWER_TIME: Duration = REPLY_TIME.saturating_sub(Duration::from_secs(1));
+const CREDITING_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct PartnerServer {
     identity: Arc<Identity>,
@@ -90,10 +92,25 @@ impl PartnerServer {
     }
 
     pub fn router(self) -> Router {
+        let server = Arc::new(self);
+        tokio::spawn(keep_crediting(Arc::downgrade(&server)));
         Router::new()
             .route(PATH, post(receive))
             .layer(DefaultBodyLimit::max(MAX_PARTNER_BODY_BYTES))
-            .with_state(Arc::new(self))
+            .with_state(server)
+    }
+
+    /// Raises each partner's limits by what it has paid since the last call.
+    async fn credit_payments(&self) -> Reply<()> {
+        let books = &self.authorizer.books;
+        let counts = self.authorizer.authorized.count_paid(books).await?;
+        for (firm, paid) in &counts {
+            self.partners.get(firm).inspect(|it| it.earn(*paid));
+        }
+        if !counts.is_empty() {
+            books.note_paid(&counts).await?;
+        }
+        Ok(())
     }
 
     /// The allowance of the partner that has signed `envelope`, whose `connection` this then is.
@@ -180,6 +197,8 @@ impl PartnerServer {
             payees,
             desk,
             intake,
+            books,
+            authorized,
             ..
         } = &self.authorizer;
         let came = Instant::now();
@@ -206,10 +225,7 @@ impl PartnerServer {
                     .await?
             ),
             Question::Beneficiary { reference, id } => {
-                json!(
-                    beneficiaries::find(&self.authorizer.books, firm, [Id(reference), Id(id)])
-                        .await?
-                )
+                json!(beneficiaries::find(books, authorized, firm, [Id(reference), Id(id)]).await?)
             }
             Question::Recall(sought) if is_alone && sought.len() <= MOST_SOUGHT => {
                 self.recall(firm, &sought).await?
@@ -235,6 +251,18 @@ impl PartnerServer {
             before < RECALLED_BYTES
         };
         Ok(found.iter().map(|it| json!(it)).take_while(fits).collect())
+    }
+}
+
+async fn keep_crediting(server: Weak<PartnerServer>) {
+    loop {
+        sleep(CREDITING_PAUSE).await;
+        let Some(server) = server.upgrade() else {
+            return;
+        };
+        if let Err(error) = server.credit_payments().await {
+            tracing::debug!(%error, "cannot count what partners have paid");
+        }
     }
 }
 

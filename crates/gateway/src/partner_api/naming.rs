@@ -1,4 +1,4 @@
-//! What partners are told of who a customer is: a masked name with a token, or the whole name. Each has a daily limit.
+//! What partners are told of who a customer is: a masked name with a token, and the whole name once they have paid.
 //!
 //! A token is a keyed hash of the partner, the number, and the customer's id and name, under the first seed. Nothing is stored
 //! for it, so every copy of the gateway knows it, after any restore.
@@ -11,9 +11,9 @@ use trellis_books::DAY_MS;
 use trellis_books::records::Reason;
 
 use super::guesses::Guesses;
-use crate::books::{Books, Draw, Known, Ration, Told};
+use crate::books::{Books, Draw, Drawn, Known, Ration, Told};
 use crate::clock::now_ms;
-use crate::config::Remittances;
+use crate::config::{DailyLimit, Remittances};
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::ivms101::Person;
 use crate::model::{PayeeToken, id_or_phone, is_phone};
@@ -26,6 +26,8 @@ pub struct Naming {
     pub prefixes: Vec<PhonePrefix>,
     /// By partner.
     rations: BTreeMap<String, Rations>,
+    full_names: Vec<String>,
+    are_names_limited: bool,
 }
 
 struct Rations {
@@ -36,9 +38,10 @@ struct Rations {
 
 impl Naming {
     pub fn new(books: &Arc<Books>, settings: &Remittances) -> Naming {
+        let most_names = DailyLimit::fixed(settings.limits.names_per_day.unwrap_or(u32::MAX));
         let rations = |firm: &String| {
-            let look_ups = Ration::new(books, firm, "look-up", settings.limits.look_ups_per_day);
-            let names = Ration::new(books, firm, "name", settings.limits.names_per_day);
+            let look_ups = Ration::new(books, firm, "look-up", settings.limits.look_ups());
+            let names = Ration::new(books, firm, "name", most_names);
             (
                 firm.clone(),
                 Rations {
@@ -52,6 +55,8 @@ impl Naming {
             books: books.clone(),
             prefixes: settings.phone_prefixes.clone(),
             rations: settings.partners.keys().map(rations).collect(),
+            full_names: settings.full_names.clone(),
+            are_names_limited: settings.limits.names_per_day.is_some(),
         }
     }
 
@@ -72,16 +77,8 @@ impl Naming {
             id: it.token.as_str().into(),
             customer: customer.clone(),
         });
-        if !self
-            .rations(firm)?
-            .look_ups
-            .draw(Draw { told, sender })
-            .await?
-        {
-            return Err(ErrorCode::TooManyLookUps.because(
-                "this sender or this firm has looked up too many numbers today; wait until midnight UTC, or ask it to raise look_ups_per_day",
-            ));
-        }
+        let answer = told.map_or(Drawn::Nobody, Drawn::Customer);
+        self.draw_look_up(firm, Draw { answer, sender }).await?;
         let Some((customer, found)) = found? else {
             return Ok(None);
         };
@@ -91,6 +88,37 @@ impl Naming {
             .audit(&asker, "looked up a payee", &detail)
             .await?;
         Ok(Some(found))
+    }
+
+    /// Counts a look-up of the id or number `payee`, under which the books have `known`. Gives the token, if that is a customer.
+    pub async fn count_look_up(
+        &self,
+        firm: &str,
+        payee: &str,
+        known: &Known,
+        sender: Option<String>,
+    ) -> Reply<Option<PayeeToken>> {
+        let token = self.token(firm, payee, known)?;
+        let told = known
+            .row
+            .as_ref()
+            .zip(token.as_ref())
+            .map(|(row, token)| Told {
+                id: token.as_str().into(),
+                customer: row.profile.id.to_string(),
+            });
+        let answer = told.map_or(Drawn::Free, Drawn::Customer);
+        self.draw_look_up(firm, Draw { answer, sender }).await?;
+        Ok(token)
+    }
+
+    async fn draw_look_up(&self, firm: &str, draw: Draw) -> Reply<()> {
+        match self.rations(firm)?.look_ups.draw(draw).await? {
+            true => Ok(()),
+            false => Err(ErrorCode::TooManyLookUps.because(
+                "this sender or this firm has looked up too many payees today; wait until midnight UTC, or ask it to raise look_ups_per_day",
+            )),
+        }
     }
 
     /// With the customer's id.
@@ -135,19 +163,34 @@ impl Naming {
         Ok(Some(token.try_into().expect("it has a token's form")))
     }
 
-    /// Whether `firm` may hear the whole name of a customer.
-    pub async fn may_name(&self, firm: &str, customer: &str) -> Reply<bool> {
+    /// Whether `firm` may hear whole names before it has paid.
+    pub fn trusts(&self, firm: &str) -> bool {
+        firm == self.books.firm() || self.full_names.iter().any(|it| it == firm)
+    }
+
+    /// Whether a look-up by `firm` gives the whole name of that customer.
+    pub async fn may_name_unpaid(&self, firm: &str, customer: &str) -> Reply<bool> {
+        Ok(self.trusts(firm) && self.draw_name(firm, customer).await?)
+    }
+
+    /// Whether the record of a remittance from `firm` has the whole name of that customer.
+    pub async fn may_name_in_record(&self, firm: &str, customer: &str) -> Reply<bool> {
+        Ok(!self.are_names_limited || self.draw_name(firm, customer).await?)
+    }
+
+    async fn draw_name(&self, firm: &str, customer: &str) -> Reply<bool> {
         if firm == self.books.firm() {
             return Ok(true);
         }
-        let told = Some(Told {
+        let answer = Drawn::Customer(Told {
             id: self.books.keys().pseudonym(firm, customer),
             customer: customer.into(),
         });
-        self.rations(firm)?
-            .names
-            .draw(Draw { told, sender: None })
-            .await
+        let draw = Draw {
+            answer,
+            sender: None,
+        };
+        self.rations(firm)?.names.draw(draw).await
     }
 
     /// Fails unless `firm` may learn whether the beneficiary that it has `named` is the customer with that `name`.

@@ -11,7 +11,7 @@ use trellis_books::{Id, Premise};
 use super::naming::Naming;
 use super::present::Present;
 use super::refunds::Refunds;
-use crate::books::{Asker, Books, Disclosure, Inquiries, Inquiry, show_customer};
+use crate::books::{Admission, Asker, Books, Inquiries, Inquiry, Known, show_customer};
 use crate::clock::now_ms;
 use crate::config::Remittances;
 use crate::error::{ApiError, ErrorCode, Reply};
@@ -22,6 +22,7 @@ use crate::model::{
 };
 
 use crate::partners::{Announcement, Partners, Path};
+use crate::typed::masked;
 use crate::webhooks::Webhooks;
 
 pub struct Payees {
@@ -42,7 +43,6 @@ pub struct Welcome {
     pub particulars: Particulars,
     /// Who the payee is, if the announcement did not say.
     pub described: Option<Person>,
-    pub disclosure: Disclosure,
     /// The name and the number that the payee was taken to have.
     pub premise: Option<Premise>,
     /// The ledger at which those were read.
@@ -84,17 +84,20 @@ impl Payees {
         sender: Option<String>,
     ) -> Reply<Payee> {
         sender.as_deref().map(id_or_phone).transpose()?;
+        let (naming, known) = (&self.naming, self.books.known(&id_or_phone(payee)?).await?);
+        let token = naming.count_look_up(firm, payee, &known, sender.clone());
+        let payee_token = token.await?.filter(|_| is_phone(payee));
         let asker = Asker {
             sender,
             ..Asker::default()
         };
-        let (Customer { id, name, .. }, ..) = self.find(firm, payee, None, asker).await?;
-        if name.is_some() && !self.naming.may_name(firm, &id).await? {
-            return Err(ErrorCode::TooManyLookUps.because(
-                "this firm has been told too many names today; use /v1/payees, or ask it to raise names_per_day",
-            ));
-        }
-        Ok(Payee { name })
+        let (Customer { id, name, .. }, _) = self.find(firm, payee, known, None, asker).await?;
+        let is_whole = name.is_some() && naming.may_name_unpaid(firm, &id).await?;
+        Ok(Payee {
+            masked_name: name.as_deref().map(masked),
+            name: name.filter(|_| is_whole),
+            payee_token,
+        })
     }
 
     /// The payee has handed out the request's id, and nobody can guess one, so this counts toward no allowance.
@@ -164,7 +167,7 @@ impl Payees {
         let (assets, senders_id) = (self.books.assets(), Id(announcement.id));
         announcement.check()?;
         let (money, mut request) = (path.received, None);
-        let (source, (customer, disclosure, premise)) = if announcement.is_refund {
+        let (source, (customer, premise)) = if announcement.is_refund {
             let (of, part, sender) = self
                 .refunds
                 .find_sender(firm, &announcement.payee, path, present)
@@ -175,7 +178,7 @@ impl Payees {
                     senders_id,
                     part,
                 },
-                (sender, Disclosure::Now, None),
+                (sender, None),
             )
         } else if announcement.is_request {
             let id = IntentKind::Request
@@ -185,7 +188,7 @@ impl Payees {
 
             (
                 Source::Remittance { senders_id },
-                (self.payee_of(firm, id).await?, Disclosure::Now, None),
+                (self.payee_of(firm, id).await?, None),
             )
         } else {
             let asker = Asker {
@@ -193,9 +196,11 @@ impl Payees {
                 is_payout: announcement.is_payout,
                 sender: announcement.sender.clone(),
             };
+            let payee = &announcement.payee;
+            let known = self.books.known(&id_or_phone(payee)?).await?;
             (
                 Source::Remittance { senders_id },
-                self.find(firm, &announcement.payee, Some(announcement), asker)
+                self.find(firm, payee, known, Some(announcement), asker)
                     .await?,
             )
         };
@@ -228,7 +233,10 @@ impl Payees {
         // A refund's payee has named itself to that firm, and so has whoever hands out a request.
         let would_be_news =
             !announcement.is_refund && request.is_none() && announcement.beneficiary.is_none();
-        if would_be_news && known.is_some() && !self.naming.may_name(firm, &customer.id).await? {
+        if would_be_news
+            && known.is_some()
+            && !self.naming.may_name_in_record(firm, &customer.id).await?
+        {
             known = Person::of_customer(&pseudonym, Some(WITHHELD));
             particulars = announcement.particulars(known.clone());
         }
@@ -244,7 +252,6 @@ impl Payees {
             },
             particulars,
             described: known.filter(|_| announcement.beneficiary.is_none()),
-            disclosure,
             premise,
         })
     }
@@ -283,14 +290,14 @@ impl Payees {
         &self,
         firm: &str,
         payee: &str,
+        known: Known,
         announcement: Option<&Announcement>,
         asker: Asker,
-    ) -> Reply<(Customer, Disclosure, Option<Premise>)> {
+    ) -> Reply<(Customer, Option<Premise>)> {
         let unlisted = || {
             ErrorCode::UnknownFirm.because(format!("{firm:?} is not among this gateway's partners"))
         };
         let inquiries = self.inquiries.get(firm).ok_or_else(unlisted)?;
-        let known = self.books.known(&id_or_phone(payee)?).await?;
         let token = announcement.and_then(|it| it.payee_token.as_ref());
         if let Some(token) = token {
             self.naming.check_token(firm, payee, &known, token)?;
@@ -304,14 +311,11 @@ impl Payees {
             true => "unpaid_payout_payees_per_day",
             false => "unpaid_payees_per_day",
         };
-        let disclosure = match inquiries.record(inquiry, asker).await? {
-            // The look-up that gave the token has been counted, and has shown that this is a customer.
-            Disclosure::Refused if token.is_some() => Disclosure::OncePaid,
-            disclosure => disclosure,
-        };
-        if disclosure == Disclosure::Later {
+        let admission = inquiries.record(inquiry, asker).await?;
+        // The look-up that gave a token has been counted, and has shown that this is a customer.
+        if admission == Admission::Later {
             return Err(ErrorCode::TryLater.because("this firm has too many offers under way"));
-        } else if disclosure == Disclosure::Refused {
+        } else if admission == Admission::Refused && token.is_none() {
             let minute = now_ms() / 60_000;
             if self.warned.swap(minute, Ordering::Relaxed) != minute {
                 tracing::warn!(
@@ -343,7 +347,7 @@ impl Payees {
                 let premise = Premise::Details { customer, details };
                 let customer = show_customer(&row.profile, contact, known.ledger);
                 customer.known_name()?;
-                Ok((customer, disclosure, Some(premise)))
+                Ok((customer, Some(premise)))
             }
         }
     }

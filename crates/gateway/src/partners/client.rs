@@ -26,6 +26,7 @@ use crate::ivms101::Person;
 use crate::model::{Payee, ScannedRequest, check_id, check_text, is_phone, to_text};
 use crate::phone_prefix::PhonePrefix;
 use crate::policy::InForce;
+use crate::typed::masked;
 
 /// Encrypted, in base64 and with its envelope, that much still fits in a request.
 const MESSAGE_BYTES: usize = 23 << 10;
@@ -147,7 +148,10 @@ impl Partners {
 
     pub async fn look_up(&self, firm: &str, payee: &str, sender: Option<String>) -> Reply<Payee> {
         let payee = payee.into();
-        self.ask(firm, &Question::LookUp { payee, sender }).await
+        let mut found: Payee = self.ask(firm, &Question::LookUp { payee, sender }).await?;
+        found.masked_name = found.name.as_deref().map(masked).or(found.masked_name);
+        check_masked(firm, found.masked_name.as_deref())?;
+        Ok(found)
     }
 
     pub async fn prefixes(&self, firm: &str) -> Reply<BTreeSet<PhonePrefix>> {
@@ -162,9 +166,10 @@ impl Partners {
     ) -> Reply<Option<Match>> {
         let phone = phone.into();
         let found: Option<Match> = self.ask(firm, &Question::Find { phone, sender }).await?;
-        if let Some(name) = found.as_ref().and_then(|it| it.masked_name.as_ref()) {
-            check_text("a name", name).map_err(|error| unavailable(firm, &error.message))?;
-        }
+        check_masked(
+            firm,
+            found.as_ref().and_then(|it| it.masked_name.as_deref()),
+        )?;
         Ok(found)
     }
 
@@ -279,6 +284,11 @@ impl Asked {
         };
         (asked, answered)
     }
+}
+
+fn check_masked(firm: &str, name: Option<&str>) -> Reply<()> {
+    let checked = name.map_or(Ok(()), |it| check_text("a name", it));
+    checked.map_err(|error| unavailable(firm, &error.message))
 }
 
 fn checked(firm: &str, payee: Box<Person>) -> Reply<Box<Person>> {

@@ -113,7 +113,7 @@ pub struct Announcement {
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Acceptance {
-    /// The authorization is on its way. With who the payee is, if the announcement did not say and its firm knows.
+    /// The authorization is on its way. With who the payee is, if the announcement did not say and the sender may know already.
     Authorized(Option<Box<Person>>),
     /// The same, but the sender must pay before it is told who the payee is.
     NamedOncePaid,

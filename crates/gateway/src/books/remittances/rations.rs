@@ -1,6 +1,4 @@
-//! Daily limits on how many people a partner may learn about, whether it pays them or not.
-//!
-//! A limit that a payment lifts would sell each name for a cent. These limit what a partner is told, and never what it can pay.
+//! Daily limits on how many people a partner may learn about. They limit what it is told, and never what it can pay.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -11,21 +9,42 @@ use crate::books::Books;
 use crate::books::batcher::Batcher;
 use crate::books::spared::Spared;
 use crate::clock::now_ms;
+use crate::config::DailyLimit;
 use crate::database::{Database, Result, Session};
 use crate::error::Reply;
 
 /// Stands for the partner as a whole, among its senders.
 const ALL: &str = "";
+/// The kind of row that counts a partner's paid remittances, with which its limits grow.
+const PAID: &str = "paid";
+const ADD: &str = "INSERT INTO rations (firm, what, day, sender, used) SELECT firm, what, day, sender, used FROM given WHERE true
+    ON CONFLICT (firm, what, day, sender) DO UPDATE SET used = rations.used + excluded.used RETURNING *";
 
 /// One partner's, of one kind.
 pub struct Ration(Batcher<Draw, bool>);
 
 /// One question about one person.
 pub struct Draw {
-    /// `None` if the answer is that there is no such customer. That counts each time, so the number need not be kept.
-    pub told: Option<Told>,
+    pub answer: Drawn,
     /// A pseudonym of the person on whose behalf the partner asks, by its own word.
     pub sender: Option<String>,
+}
+
+pub enum Drawn {
+    Customer(Told),
+    /// It counts each time, so the number need not be kept.
+    Nobody,
+    /// Another limit counts it. It still needs room here, or the refusal would tell that somebody has the number.
+    Free,
+}
+
+impl Draw {
+    fn told(&self) -> Option<&Told> {
+        match &self.answer {
+            Drawn::Customer(told) => Some(told),
+            Drawn::Nobody | Drawn::Free => None,
+        }
+    }
 }
 
 pub struct Told {
@@ -39,7 +58,7 @@ struct Keeper {
     database: Database,
     firm: String,
     what: &'static str,
-    per_day: u32,
+    limit: DailyLimit,
 }
 
 /// What was used today, by sender.
@@ -55,9 +74,12 @@ impl Used {
     }
 
     /// A sender must leave as much free as it has used, so one who tries every number holds back only itself.
-    fn draw(&mut self, sender: Option<&str>, per_day: u32) -> bool {
-        let free = i64::from(per_day) - self.by(ALL);
-        if sender.map_or(0, |it| self.by(it)) >= free {
+    fn has_room(&self, sender: Option<&str>, per_day: i64) -> bool {
+        sender.map_or(0, |it| self.by(it)) < per_day - self.by(ALL)
+    }
+
+    fn draw(&mut self, sender: Option<&str>, per_day: i64) -> bool {
+        if !self.has_room(sender, per_day) {
             return false;
         }
         for sender in sender.into_iter().chain([ALL]) {
@@ -68,12 +90,12 @@ impl Used {
 }
 
 impl Ration {
-    pub fn new(books: &Books, firm: &str, what: &'static str, per_day: u32) -> Ration {
+    pub fn new(books: &Books, firm: &str, what: &'static str, limit: DailyLimit) -> Ration {
         let keeper = Keeper {
             database: books.database.clone(),
             firm: firm.into(),
             what,
-            per_day,
+            limit,
         };
         Ration(Batcher::new(move |draws| keeper.clone().decide(draws)))
     }
@@ -90,19 +112,33 @@ impl Keeper {
         let (day, mut session) = (now_ms() / DAY_MS, self.database.as_saved().read().await?);
         let mut known = known(&mut session, &draws).await?;
         let mut used = self.used(&mut session, day, &draws).await?;
+        let per_day = match self.limit.grows() {
+            true => self
+                .limit
+                .after(paid_lately(&mut session, &self.firm).await?),
+            false => self.limit.after(0),
+        };
         drop(session);
         let mut new = Vec::new();
-        let answers = Vec::from_iter(draws.iter().map(|Draw { told, sender }| {
-            let is_known = told.as_ref().is_some_and(|it| known.contains(&it.id));
-            let may_hear = is_known || used.draw(sender.as_deref(), self.per_day);
-            new.extend(
-                told.iter()
-                    .filter(|it| may_hear && known.insert(it.id.clone())),
-            );
+        let answers = Vec::from_iter(draws.iter().map(|draw| {
+            let sender = draw.sender.as_deref();
+            let may_hear = match &draw.answer {
+                Drawn::Customer(told) if known.contains(&told.id) => true,
+                Drawn::Customer(_) | Drawn::Nobody => used.draw(sender, per_day),
+                Drawn::Free => used.has_room(sender, per_day),
+            };
+            new.extend((draw.told()).filter(|it| may_hear && known.insert(it.id.clone())));
             may_hear
         }));
         if !used.added.is_empty() {
             self.save(day, &used, &new).await?;
+            if used.by(ALL) == per_day {
+                tracing::warn!(
+                    firm = self.firm,
+                    what = self.what,
+                    "a partner has reached its daily limit; see the view `disclosed_names`"
+                );
+            }
         }
         Ok(answers)
     }
@@ -131,33 +167,49 @@ impl Keeper {
         let told = Vec::from_iter(new.iter().map(|it| {
             json!({ "id": it.id, "firm": firm, "what": what, "customer": it.customer, "told_ms": now_ms() })
         }));
-        let add = "INSERT INTO rations (firm, what, day, sender, used) SELECT firm, what, day, sender, used FROM given WHERE true
-            ON CONFLICT (firm, what, day, sender) DO UPDATE SET used = rations.used + excluded.used RETURNING *";
         let mut session = self.database.transaction().await?;
-        let totals = session.query_given("rations", &counts, add, vec![]).await?;
+        let totals = session.query_given("rations", &counts, ADD, vec![]).await?;
         session
             .upsert("told", &told, "ON CONFLICT DO NOTHING")
             .await?;
         if used.before.is_empty() {
-            let sql = "DELETE FROM rations WHERE firm = $1 AND what = $2 AND day < $3";
-            let params = vec![firm.as_str().into(), (*what).into(), (day - 1).into()];
+            let sql = "DELETE FROM rations WHERE firm = $1 AND what IN ($2, $3) AND day < $4";
+            let params = vec![
+                firm.as_str().into(),
+                (*what).into(),
+                PAID.into(),
+                (day - 1).into(),
+            ];
             session.execute(sql, params).await?;
         }
         let totals = Vec::from_iter(totals.into_iter().map(Spared::Ration));
-        self.database.commit_with_spare(session, &totals).await?;
-        if used.by(ALL) == i64::from(self.per_day) {
-            tracing::warn!(
-                firm,
-                what,
-                "a partner has reached its daily limit; see the view `disclosed_names`"
-            );
-        }
-        Ok(())
+        self.database.commit_with_spare(session, &totals).await
     }
 }
 
+impl Books {
+    /// Adds to the remittances that each partner has paid today.
+    pub async fn note_paid(&self, counts: &BTreeMap<String, u32>) -> Result<()> {
+        let day = now_ms() / DAY_MS;
+        let row = |(firm, used)| json!({ "firm": firm, "what": PAID, "day": day, "sender": ALL, "used": used });
+        let rows = Vec::from_iter(counts.iter().map(row));
+        let mut session = self.database.transaction().await?;
+        let totals = session.query_given("rations", &rows, ADD, vec![]).await?;
+        let totals = Vec::from_iter(totals.into_iter().map(Spared::Ration));
+        self.database.commit_with_spare(session, &totals).await
+    }
+}
+
+/// Today and yesterday, so that midnight takes nothing away.
+pub(super) async fn paid_lately(session: &mut Session, firm: &str) -> Result<i64> {
+    let sql = "SELECT used FROM rations WHERE firm = $1 AND what = $2 AND day >= $3";
+    let params = vec![firm.into(), PAID.into(), (now_ms() / DAY_MS - 1).into()];
+    let days: Vec<(i64,)> = session.query(sql, params).await?;
+    Ok(days.into_iter().map(|(paid,)| paid).sum())
+}
+
 async fn known(session: &mut Session, draws: &[Draw]) -> Result<HashSet<String>> {
-    let told = draws.iter().filter_map(|it| it.told.as_ref());
+    let told = draws.iter().filter_map(Draw::told);
     let given = Vec::from_iter(told.map(|it| json!({ "id": it.id })));
     let sql = "SELECT told.id FROM given CROSS JOIN told WHERE told.id = given.id";
     let rows: Vec<(String,)> = session.query_given("told", &given, sql, vec![]).await?;
