@@ -7,6 +7,7 @@ import { after, before, test } from "node:test";
 
 import { TRELLIS } from "../devnet.js";
 import { knownBug } from "../known_bugs.js";
+import { REACHED, connectTo } from "./connecting.js";
 import { Firm } from "./firms.js";
 import { Site, asPostgres, eventually, run, startNetwork, startPostgres, trellis } from "./processes.js";
 
@@ -45,16 +46,7 @@ async function firmOfClerk(name, sql = "") {
   return { database, importAs };
 }
 
-/** What a command that only connects says of the database `absent`, and so whether it trusted the server. */
-async function connect(folder, url, env = {}) {
-  const dir = join(site.folder, folder);
-  const init = ["gateway", "init", dir, "--network", network.hash, "--firm", "south", "--node", network.nodes[0].api, "--database", url];
-  const alarms = () => run(TRELLIS, ["gateway", "alarms", join(dir, "gateway.toml")], { env: { ...process.env, ...env } });
-  const said = await trellis(...init).then(alarms).catch(({ stderr }) => stderr);
-  await rm(dir, { recursive: true, force: true });
-  return said;
-}
-const REACHED = /"absent" does not exist/;
+const connect = (folder, url, env) => connectTo({ site, network }, folder, url, env);
 
 test("sslrootcert is passed over where there is no TLS by nature or by choice, and nowhere else (bugs 1742 and 1762)", LIMIT, async (t) => {
   // A socket's path must be short.

@@ -13,6 +13,7 @@ mod session;
 pub mod spare;
 mod sqlite_file;
 pub mod tallies;
+mod tls;
 
 use std::fs::{self, OpenOptions, Permissions};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};

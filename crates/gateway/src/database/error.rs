@@ -9,7 +9,10 @@ const PASSING_SQLSTATES: [&str; 9] = ["08", "25", "40", "53", "55", "57", "58", 
 /// Busy, locked, out of memory, an error of the disk, a full disk, and a race for a lock.
 const PASSING_SQLITE_CODES: [u16; 6] = [5, 6, 7, 10, 13, 15];
 const TLS_HINT: &str = "; a server on another machine must show a certificate for its name. Add ?sslrootcert=FILE to the \
-    URL for your own authority, or ?sslmode=disable if you trust the network with the customers' money";
+    URL for your own authority, or ?sslmode=disable if you trust the network with the customers' money. \
+    An authority in PGSSLROOTCERT or ~/.postgresql/root.crt counts as if the URL named it";
+const OLD_VERSION_HINT: &str = "; the server's certificate, or that in sslcert, is of version 1, and only version 3 can be read. \
+    Sign it again with an extension, as by `openssl x509 -req -extfile <(echo subjectAltName=DNS:HOST) …`";
 const SELF_SIGNED_HINT: &str = "; the server shows an authority's certificate as its own. Make it again with \
     `openssl req -x509 -addext basicConstraints=CA:FALSE -addext subjectAltName=DNS:HOST`, and name that in sslrootcert";
 const RIGHTS_HINT: &str = "; the gateway's user must own the books' tables or be a member of the role that does, and needs \
@@ -57,6 +60,7 @@ fn refuses_a_certificate(error: &sqlx::Error) -> bool {
 
 fn hint(error: &sqlx::Error) -> &'static str {
     match error {
+        error if error.to_string().contains("UnsupportedCertVersion") => OLD_VERSION_HINT,
         sqlx::Error::Tls(_) => TLS_HINT,
         sqlx::Error::Io(error) if error.to_string().contains("CaUsedAsEndEntity") => {
             SELF_SIGNED_HINT

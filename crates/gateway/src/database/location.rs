@@ -1,21 +1,18 @@
 //! What the setting `database` names. A mistake in it must never lead to other books, or to a connection that others can read.
 
-use std::net::IpAddr;
 use std::path::Path;
 
-use base64::prelude::{BASE64_STANDARD, Engine};
 use reqwest::Url;
 use sqlx::ConnectOptions;
-use sqlx::postgres::{PgConnectOptions, PgSslMode};
+use sqlx::postgres::PgConnectOptions;
 
 use super::error::{DatabaseError, Result};
+use super::tls;
 
 const FILE_ENDINGS: [&str; 3] = [".sqlite", ".sqlite3", ".db"];
 /// The ones that sqlx acts on. It passes over any other.
 const PARAMETERS: &str = "sslmode sslrootcert sslcert sslkey host hostaddr port dbname user password application_name \
     options statement-cache-capacity ssl-mode ssl-root-cert ssl-ca ssl-cert ssl-key";
-/// The `sslrootcert` that names no file, but the authorities that the system trusts.
-const SYSTEM: &str = "system";
 
 pub fn is_url(location: &str) -> bool {
     location.contains("://")
@@ -58,7 +55,6 @@ pub fn servers(location: &str) -> Result<Vec<PgConnectOptions>> {
         .collect()
 }
 
-/// Beyond this machine it insists on TLS with a certificate for the host's name, unless the URL has an `sslmode`.
 fn server(location: &str) -> Result<PgConnectOptions> {
     if !location.starts_with("postgres://") && !location.starts_with("postgresql://") {
         return Err(unfit("a URL must begin with postgres://"));
@@ -69,6 +65,11 @@ fn server(location: &str) -> Result<PgConnectOptions> {
         ))
     };
     let mut url = Url::parse(location).map_err(malformed)?;
+    if url.fragment().is_some() {
+        return Err(unfit(
+            "what follows a # in the URL would have no effect; write %23",
+        ));
+    }
     // A gateway always looks for the host that it can write to.
     let mut pairs = Vec::from_iter(url.query_pairs().into_owned());
     pairs.retain(|(name, value)| {
@@ -88,58 +89,7 @@ fn server(location: &str) -> Result<PgConnectOptions> {
             "list several hosts before the path, as in postgres://user@db-1,db-2/name",
         ));
     }
-    let parameter = |name| Some(url.query_pairs().find(|it| it.0 == name)?.1.into_owned());
-    let address = parameter("hostaddr").or(std::env::var("PGHOSTADDR").ok());
-    let is_local = server.get_socket().is_some()
-        || (is_this_machine(server.get_host()) && address.as_deref().is_none_or(is_this_machine));
-    let authority = (url.query_pairs())
-        .filter(|(name, _)| ["sslrootcert", "ssl-root-cert", "ssl-ca"].contains(&&**name))
-        .last()
-        .map(|(_, value)| value);
-    let mode = match server.get_ssl_mode() {
-        mode if parameter("sslmode").or(parameter("ssl-mode")).is_some() => mode,
-        _ if !is_local => PgSslMode::VerifyFull,
-        // These come from `PGSSLMODE`, which must not undo what the URL asks for.
-        PgSslMode::Disable | PgSslMode::Allow if authority.is_some() => PgSslMode::Prefer,
-        mode => mode,
-    };
-    let server = server.ssl_mode(mode);
-    Ok(with_authorities(server, authority.as_deref()))
-}
-
-/// An `authority` that the URL names is the only one, and must have signed, as for `psql`. Otherwise the system's count.
-fn with_authorities(server: PgConnectOptions, authority: Option<&str>) -> PgConnectOptions {
-    use PgSslMode::{Prefer, Require, VerifyCa, VerifyFull};
-    let is_socket = server.get_socket().is_some() || server.get_host().starts_with('/');
-    match (server.get_ssl_mode(), authority) {
-        // PostgreSQL offers no TLS there.
-        (Prefer, _) if is_socket => server,
-        // Those sign for anyone, so only the name proves something.
-        (Prefer | Require | VerifyCa | VerifyFull, Some(SYSTEM)) => {
-            with_system_authorities(server.ssl_mode(VerifyFull))
-        }
-        (Prefer | Require, Some(_)) => server.ssl_mode(VerifyCa),
-        (VerifyCa | VerifyFull, None) if std::env::var_os("PGSSLROOTCERT").is_none() => {
-            with_system_authorities(server)
-        }
-        _ => server,
-    }
-}
-
-fn with_system_authorities(server: PgConnectOptions) -> PgConnectOptions {
-    let in_pem = |it| {
-        let text = BASE64_STANDARD.encode(it);
-        format!("-----BEGIN CERTIFICATE-----\n{text}\n-----END CERTIFICATE-----\n")
-    };
-    let mut known = rustls_native_certs::load_native_certs().certs;
-    // sqlx would give up at the first that it cannot read.
-    known.retain(|it| rustls::RootCertStore::empty().add(it.clone()).is_ok());
-    server.ssl_root_cert_from_pem(String::from_iter(known.iter().map(in_pem)).into())
-}
-
-fn is_this_machine(host: &str) -> bool {
-    let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
-    host == "localhost" || host.starts_with('/') || address.is_ok_and(|it| it.is_loopback())
+    tls::secure(server, &url)
 }
 
 fn unfit(why: impl Into<String>) -> DatabaseError {
@@ -158,6 +108,10 @@ mod tests {
             ("postgres://localhost/books?host=db.invalid", "VerifyFull"),
             (
                 "postgres://localhost/books?hostaddr=192.0.2.1",
+                "VerifyFull",
+            ),
+            (
+                "postgres://localhost/books?hostaddr=::1&hostaddr=192.0.2.1",
                 "VerifyFull",
             ),
             ("postgres://db.invalid/books?sslmode=disable", "Disable"),
