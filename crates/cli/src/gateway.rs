@@ -9,7 +9,7 @@ mod rebuild;
 mod wind_up;
 
 use std::fs::OpenOptions;
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -19,13 +19,12 @@ use anyhow::{Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 use serde_json::json;
-use tracing_subscriber::filter::{LevelFilter, Targets};
-use tracing_subscriber::prelude::*;
 pub use trellis_gateway::config::CONFIG;
 use trellis_gateway::config::{Config, Scope, Token};
 use trellis_gateway::{Applicant, Day, IfInDoubt, Office, Operator};
 use trellis_ledger::Hash;
 use trellis_node::key_file;
+use trellis_node::start_plain_log;
 
 use crate::files;
 
@@ -271,7 +270,7 @@ fn operator() -> String {
 
 fn serve(config: &Path, stop_with_stdin: bool) -> Result<ExitCode> {
     let config = Config::load(config)?;
-    start_log();
+    let _log = start_plain_log();
     // Each request that waits for its payment may have a connection of its own.
     let files = getrlimit(Resource::Nofile);
     let _ = setrlimit(
@@ -302,7 +301,7 @@ fn upgrade(args: &UpgradeArgs) -> Result<()> {
         (_, true) => IfInDoubt::GoOn,
         _ => IfInDoubt::Refuse,
     };
-    start_log();
+    let _log = start_plain_log();
     let is_upgraded = block_on(async {
         if args.without_books {
             trellis_gateway::upgrade_without_books(&config).await?;
@@ -387,19 +386,6 @@ fn add_token(path: &Path, name: &str, scopes: &[Scope]) -> Result<()> {
     write!(OpenOptions::new().append(true).open(path)?, "\n{addition}")?;
     println!("{secret}");
     Ok(())
-}
-
-fn start_log() {
-    let lines = tracing_subscriber::fmt::layer()
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal());
-    let filter = Targets::new()
-        .with_default(LevelFilter::ERROR)
-        .with_target("trellis", LevelFilter::INFO);
-    tracing_subscriber::registry()
-        .with(lines.with_target(false))
-        .with(filter)
-        .init();
 }
 
 #[cfg(test)]

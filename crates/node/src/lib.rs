@@ -53,6 +53,7 @@ pub use config::{
 pub use error::NodeError;
 pub use folder::{DataFolder, FolderError, FolderProblem};
 pub use hooks::{DiskWrapper, Hooks, Interceptor, Sender};
+pub use logging::start_plain_log;
 use metrics::Metrics;
 pub use restore::restore;
 pub use run::run;

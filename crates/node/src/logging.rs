@@ -16,12 +16,25 @@ const MAX_WAITING_LINES: usize = 8_192;
 
 /// Does nothing if the program has set up its own. Dropping the guard writes the last lines.
 pub(crate) fn start(config: &LogConfig) -> WorkerGuard {
-    let (subscriber, guard) = writing_to(stderr(), config);
+    start_with(config, Level::WARN)
+}
+
+/// The same for a program with no settings for its log. Libraries log only their errors.
+pub fn start_plain_log() -> WorkerGuard {
+    start_with(&LogConfig::default(), Level::ERROR)
+}
+
+fn start_with(config: &LogConfig, libraries: Level) -> WorkerGuard {
+    let (subscriber, guard) = writing_to(stderr(), config, libraries);
     _ = subscriber.try_init();
     guard
 }
 
-fn writing_to(output: impl Write + Send + 'static, config: &LogConfig) -> (Dispatch, WorkerGuard) {
+fn writing_to(
+    output: impl Write + Send + 'static,
+    config: &LogConfig,
+    libraries: Level,
+) -> (Dispatch, WorkerGuard) {
     let queue = NonBlockingBuilder::default().buffered_lines_limit(MAX_WAITING_LINES);
     let (writer, guard) = queue.thread_name("log").finish(output);
     let level = match config.level {
@@ -40,7 +53,7 @@ fn writing_to(output: impl Write + Send + 'static, config: &LogConfig) -> (Dispa
         lines.boxed()
     };
     let filter = Targets::new()
-        .with_default(level.min(Level::WARN))
+        .with_default(level.min(libraries))
         .with_target("trellis", level);
     let subscriber = tracing_subscriber::registry().with(lines).with(filter);
     (subscriber.into(), guard)
@@ -55,7 +68,7 @@ mod tests {
     #[test]
     fn an_output_that_takes_nothing_holds_up_nobody_who_logs() {
         let (_never_read, output) = std::io::pipe().unwrap();
-        let (subscriber, _guard) = writing_to(output, &LogConfig::default());
+        let (subscriber, _guard) = writing_to(output, &LogConfig::default(), Level::WARN);
         let (done, is_done) = std::sync::mpsc::channel();
         std::thread::spawn(move || {
             let _in_use = subscriber.set_default();
