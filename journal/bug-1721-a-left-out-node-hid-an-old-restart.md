@@ -11,6 +11,6 @@
 
 **The fix.** Each node that is read is asked for restarts. The first time it is not also asked for its trust map, which saves the same two requests. And a stalled node's clean history is set aside once as many running nodes have answered as a failure needs witnesses. Fewer will not do, since under a fast clock only a liar seems to run.
 
-**What is left.** The SDK never had the first cause. It still ranks a stalled node's clean history above partial ones, by reading. That was not staged.
+The SDK never had the first cause. For the second, see [bug 1724](bug-1724-the-sdk-took-a-stalled-nodes-outputs.md).
 
 **The tests.** That of the first cause is in `tests/operating/a-wallets-care-about-restarts-stops-no-payment.test.js`, and failed before the fix. That of the second is `a_stalled_node_does_not_outweigh_enough_running_ones` in `crates/client`, which was written with the fix.

@@ -8,6 +8,7 @@
 
 **The fix.** The list comes from a node with a later ledger and a clean history, if the first node lists nothing or is stalled. A later ledger alone is not enough to replace a list, since a liar could then always choose the baton.
 
-**What is left,** by reading. If the key is truly empty and the stalled node lists a spent output, the order can still end `rejected` in place of `insufficient`. A slow clock hides the stall, as in [bug 1681](bug-1681-a-slow-clock-hides-a-stall.md).
+**The second fix.** An empty key still ended `rejected`, and a slow clock hid the stall. A node now also counts as stalled if another shows seals for a ledger that closed 10 s after its last, which no liar can do.
+Its list then gives way to an empty one, if no other node lists anything. And its clean history gives way to as many later, partial ones as a failure needs witnesses, as in `trellis wallet` ([bug 1721](bug-1721-a-left-out-node-hid-an-old-restart.md)). That last case was not staged.
 
-**The tests** are in `tests/wallets/a_wallet_moves_on_from_a_stalled_node.test.js`, and both failed before the fix.
+**The tests** are in `tests/wallets/a_wallet_moves_on_from_a_stalled_node.test.js`, and all failed before their fixes.

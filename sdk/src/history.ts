@@ -8,7 +8,7 @@ import type { Journal, PaymentRecord } from "./journal.js";
 import type { Network } from "./network.js";
 import { type Node, Refusal } from "./nodes.js";
 import { decodePayment, paymentId } from "./payment.js";
-import { seemsStalled } from "./staleness.js";
+import { STALE_MS, seemsStalled } from "./staleness.js";
 import type { Baton, Standing } from "./standing.js";
 
 /** Most checks find a payment or two since the last. */
@@ -113,27 +113,48 @@ export class History {
     const first = await nodes.ask(read);
     const suffices = first.provedIn || (!isThorough && first.unrecorded.length === 0);
     const others = suffices ? [] : await nodes.askAll(notary.witnesses - 1, read, first.url);
-    const best = others.reduce((best, other) => (rankOf(other) > rankOf(best) ? other : best), first);
+    const [best, ...rest] = await this.#withoutStalled([first, ...others]);
     const clean = [first, ...others].filter(isClean).length;
     // A ledger that one node makes up must not hide the history up to there.
-    const borneOut = [...others.map(({ asOf }) => Math.max(since, asOf)), ...(best.provedIn ? [best.provedIn] : [])];
+    const borneOut = [...rest.map(({ asOf }) => Math.max(since, asOf)), ...(best.provedIn ? [best.provedIn] : [])];
     return {
       ...best,
-      oldest: await this.#oldestOf(best, others),
       asOf: borneOut.length > 0 ? Math.min(best.asOf, Math.max(...borneOut)) : best.asOf,
       isBorneOut: borneOut.length > 0 || nodes.round().length === 1,
       isUnanimous: clean > 1 && clean === nodes.round().length,
     };
   }
 
-  /** A node that is stalled lists none of the key's newer money, and what it does list may be spent. */
-  async #oldestOf(best: Listing, others: Listing[]): Promise<OutputInfo[]> {
-    const differs = ({ oldest: [first] }: Listing) => first && first.number !== best.oldest[0]?.number;
-    const newer = others.find((it) => isClean(it) && it.asOf > best.asOf && differs(it));
-    if (!newer || best.oldest.length === 0) return (newer ?? best).oldest;
-    const node = this.network.nodes.round().find(({ url }) => url === best.url)!;
-    const isStalled = await node.get<Tip>("/v1/network").then(seemsStalled, () => false);
-    return (isStalled ? newer : best).oldest;
+  /**
+   * The readings that count, with the best first. A node that is stalled shows a clean history, lists none of the key's newer
+   * money, and what it does list may be spent.
+   */
+  async #withoutStalled<T extends Listing>(all: T[]): Promise<[T, ...T[]]> {
+    const [best, ...others] = [...all].sort((one, other) => rankOf(other) - rankOf(one)) as [T, ...T[]];
+    const later = others.filter(({ asOf }) => asOf > best.asOf);
+    const differs = ({ oldest }: T) => oldest[0]?.number !== best.oldest[0]?.number;
+    const listing = later.find((it) => isClean(it) && it.oldest.length > 0 && differs(it));
+    if (listing && best.oldest.length === 0) return [{ ...best, oldest: listing.oldest }, ...others];
+    // One node's word that there is nothing will do only if no other contradicts it.
+    const isEmpty = later.some(isClean) && others.every((it) => it.oldest.length === 0 && differs(it));
+    const isOutweighed = later.length >= this.network.notary.witnesses && !later.some(isClean);
+    const isDoubted = isClean(best) && (listing || isEmpty || isOutweighed);
+    if (!isDoubted || !(await this.#isStalled(best, later))) return [best, ...others];
+    this.network.nodes.prefer((listing ?? later[0]!).url);
+    return isOutweighed ? this.#withoutStalled(later) : [{ ...best, oldest: listing?.oldest ?? [] }, ...others];
+  }
+
+  /** By this machine's clock, or by the seals of a later ledger, since that clock may be slow. */
+  async #isStalled({ url }: Listing, later: Listing[]): Promise<boolean> {
+    const { nodes, notary } = this.network;
+    const nodeAt = (url: string) => nodes.round().find((it) => it.url === url)!;
+    const tip = await nodeAt(url)
+      .get<Tip>("/v1/network")
+      .catch(() => undefined);
+    if (!tip) return false;
+    if (seemsStalled(tip)) return true;
+    const provedMs = await nodes.askAll(later.length, (node) => notary.provedTimeMs(node), url);
+    return provedMs.some((ms) => ms - tip.close_time_ms > STALE_MS);
   }
 
   /** Takes the history up to those findings for known. */

@@ -5,6 +5,7 @@ import { type Hex, hash } from "./codec.js";
 import { Courier } from "./courier.js";
 import { check } from "./error.js";
 import { type Genesis, decodeGenesis, firstRulebook } from "./genesis.js";
+import { historyAfter } from "./incoming.js";
 import { fateByInputs, forgotten } from "./lapse.js";
 import { updateMap } from "./maps.js";
 import { type Node, Nodes, sleep } from "./nodes.js";
@@ -180,11 +181,11 @@ export class Network {
   /**
    * Each payment that raised one of the address's balances, once, oldest first, from after `cursor` and for ever.
    * This is the nodes' word; before handing over goods, get its `receipt`.
+   * A payment that an unproved restart gave up comes again if the new chain confirms it.
    */
   async *incoming(address: string, cursor?: string): AsyncGenerator<HistoryEntry, never> {
     for (let doubtAtMs = 0; ;) {
-      const path = `/v1/addresses/${address}/history?order=oldest&limit=1000${cursor ? `&cursor=${cursor}` : ""}`;
-      const { entries } = await this.nodes.ask((node) => node.get<{ entries: HistoryEntry[] }>(path));
+      const entries = await this.nodes.ask((node) => historyAfter(node, address, cursor));
       yield* entries.filter((entry) => entry.movements.some(({ spent, received }) => BigInt(received) > BigInt(spent)));
       if (entries.length === 0 && performance.now() >= doubtAtMs) {
         await this.tip();

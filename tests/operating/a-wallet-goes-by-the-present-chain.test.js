@@ -127,9 +127,12 @@ test("after a restart that gave up ledgers, a wallet", { timeout: 900_000 }, asy
     assert.equal(await sdkWithOldPayment.pay("kept"), "confirmed");
   });
 
-  await knownBug(1347, t.test.bind(t))("misses no incoming payment, though its cursor is from a ledger that was given up", async () => {
+  await t.test("misses no incoming payment, though its cursor is from a ledger that was given up (bug 1347)", async () => {
     const restarts = [JSON.parse(it.read("restart.json")).signed.edit.change.restart];
     while ((await payTill()).ledger <= givenUp.ledger);
-    assert.equal((await nextAtTill(givenUp.cursor, restarts)).payment, early.id);
+    const first = await nextAtTill(givenUp.cursor, restarts);
+    assert.equal(first.payment, early.id);
+    assert.equal((await nextAtTill(givenUp.cursor)).payment, early.id);
+    assert.ok((await nextAtTill(first.cursor, restarts)).ledger > first.ledger);
   });
 });

@@ -1,5 +1,6 @@
 //! The `trellis` program and the wallet library, used as their documents say, against real processes.
 
+mod a_cursor_outlasts_its_ledger;
 mod a_frozen_node_costs_a_wallet_little;
 mod a_halted_network_restarts_by_the_guide;
 mod a_stalled_node_hides_no_payment;

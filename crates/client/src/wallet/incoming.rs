@@ -1,4 +1,7 @@
 //! Following the payments that reach an address.
+//!
+//! A node's cursor is a ledger's number and a place in it. After an unproved restart, the numbers of the ledgers that it gave up
+//! stand for others. So these cursors also have the ledger's close time, which rises along every chain and across a restart.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -6,8 +9,8 @@ use std::time::{Duration, Instant};
 use trellis_ledger::PublicKey;
 
 use super::Nodes;
-use crate::ClientError;
 use crate::api::{HistoryEntry, MAX_PAGE};
+use crate::{Client, ClientError};
 
 const POLL: Duration = Duration::from_millis(250);
 /// While nothing arrives, it makes sure this often that its node is not stalled.
@@ -45,18 +48,76 @@ impl Incoming {
                 }
             }
             let (owner, cursor) = (&self.owner, self.cursor.as_deref());
-            let page = self
+            let entries = self
                 .nodes
-                .ask(|node| async move { node.history_after(owner, cursor, MAX_PAGE).await })
+                .ask(|node| async move { history_after(&node, owner, cursor).await })
                 .await?;
-            if page.entries.is_empty() {
+            if entries.is_empty() {
                 if self.doubt_at <= Instant::now() {
                     self.nodes.leave_a_stalled_node().await?;
                     self.doubt_at = Instant::now() + DOUBT;
                 }
                 tokio::time::sleep(POLL).await;
             }
-            self.fetched = page.entries.into();
+            self.fetched = entries.into_iter().map(with_time).collect();
+        }
+    }
+}
+
+fn with_time(entry: HistoryEntry) -> HistoryEntry {
+    HistoryEntry {
+        cursor: format!("{}-{}", entry.cursor, entry.close_time_ms),
+        ..entry
+    }
+}
+
+/// A ledger, a place in it, and its close time.
+fn parse(cursor: &str) -> Option<[u64; 3]> {
+    let numbers: Option<Vec<_>> = cursor.split('-').map(|it| it.parse().ok()).collect();
+    numbers?.try_into().ok()
+}
+
+/// The next entries, oldest first. A cursor with no time is taken to be of the node's chain.
+async fn history_after(
+    node: &Client,
+    owner: &PublicKey,
+    cursor: Option<&str>,
+) -> Result<Vec<HistoryEntry>, ClientError> {
+    let Some([ledger, place, time_ms]) = cursor.and_then(parse) else {
+        return Ok(node.history_after(owner, cursor, MAX_PAGE).await?.entries);
+    };
+    let before = match (ledger, place) {
+        (0, 0) => None,
+        (_, 0) => Some(format!("{}-{}", ledger - 1, u32::MAX)),
+        _ => Some(format!("{ledger}-{}", place - 1)),
+    };
+    let page = node.history_after(owner, before.as_deref(), MAX_PAGE);
+    let mut entries = page.await?.entries.into_iter();
+    match entries.next().map(with_time) {
+        Some(first) if Some(&*first.cursor) == cursor => Ok(entries.collect()),
+        // The node lags, or one of the two chains was given up.
+        _ => closed_after(node, owner, time_ms).await,
+    }
+}
+
+/// The oldest page of them.
+async fn closed_after(
+    node: &Client,
+    owner: &PublicKey,
+    time_ms: u64,
+) -> Result<Vec<HistoryEntry>, ClientError> {
+    let mut later = VecDeque::<HistoryEntry>::new();
+    loop {
+        let last = later.front().map(|it| it.cursor.clone());
+        let page = node.history(owner, last.as_deref(), MAX_PAGE).await?;
+        let is_fresh = |it: &HistoryEntry| it.close_time_ms > time_ms;
+        let goes_on = page.more && page.entries.last().is_some_and(is_fresh);
+        for entry in page.entries.into_iter().filter(is_fresh) {
+            later.push_front(entry);
+        }
+        later.truncate(MAX_PAGE as usize);
+        if !goes_on {
+            return Ok(later.into());
         }
     }
 }

@@ -229,7 +229,8 @@ pub(super) async fn history(
     InPath(owner): InPath<Address>,
     InQuery(query): InQuery<HistoryQuery>,
 ) -> Result<Response, Failure> {
-    let after = query.cursor.as_deref().map(parse_pair).transpose()?;
+    let after = query.cursor.as_deref().map(without_time);
+    let after = after.map(parse_pair).transpose()?;
     let after = after.map(|(ledger, index)| Cursor { ledger, index });
     let order = if let Some(First::Oldest) = query.order {
         Order::OldestFirst
@@ -268,6 +269,14 @@ pub(super) fn check_has_history(view: &View, owner: Address) -> Result<(), Failu
     match view.accounts.get(&owner.0) {
         Some(_) => Err(Failure::new(ErrorCode::NotFound, message)),
         None => Ok(()),
+    }
+}
+
+/// The libraries that follow an address add a close time to its cursors.
+fn without_time(cursor: &str) -> &str {
+    match cursor.rsplit_once('-') {
+        Some((pair, ms)) if pair.contains('-') && ms.parse::<u64>().is_ok() => pair,
+        _ => cursor,
     }
 }
 
