@@ -6,6 +6,6 @@
 
 **The cause.** Such a node now requires tokens (bug 422), and a node that has required them leaves marks, so that no later slip in its configuration opens it.
 
-**It stays open,** as a break that we keep. Without the marks, a node behind a proxy would open once `allow_hosts` was taken out. No mend was tried. The log names the three files, and the changelog has the step.
+**The fix.** A mark says whether the node has ever had a client. `require_tokens = false` removes those that say no. Taking `allow_hosts` out still opens nothing. Marks from before this fix count as if it had had one.
 
-**The test** is in `tests/operating/a-node-outlasts-its-disk-and-its-role.test.js`, and is expected to fail.
+**The test** is in `tests/operating/a-node-outlasts-its-disk-and-its-role.test.js`, and failed before the fix.

@@ -9,6 +9,16 @@
 **The fix.** The node keeps copies of that file beside its configuration and in the vote mark's folder, where it may write. A new machine has none, so the configuration says it too: `require_tokens`, which the guide's example sets, and which is on by default once `allow_hosts` names a proxy.
 And unless that is set to `false`, a request needs a token if it has a header by which proxies announce themselves: `Forwarded`, `Via`, `X-Real-IP` or any `X-Forwarded-`.
 
-**What it costs, and what is left.** A node with `allow_hosts` or such a proxy, and no tokens, must now set `require_tokens = false`. A node cannot see a proxy that rewrites the host to `localhost` and adds none of those headers, as a bare `proxy_pass` of nginx does. Behind one, a new machine whose configuration has neither a client nor `require_tokens` is open, as any new node on loopback is.
+**The second fix.** That left a new machine behind a proxy that adds no such header, whose configuration has neither a client nor `require_tokens`. Nothing there says what the node did before, so it now fails closed.
+It is open only if something shows that this is no new machine: a store, its vote mark's folder, or the file `node.open`, which `init`, `join` and each open start write, and the first token removes. `archive restore` decides before it fills the store.
 
-**The test.** `tests/operating/a-node-outlasts-its-disk-and-its-role.test.js`. The case of the headers failed before its fix. That of a silent proxy is expected to fail.
+| Other option | Against it |
+| --- | --- |
+| Write `require_tokens = true` into `node.toml` with the first client | That file is read-only under the systemd unit, and its backup may be older |
+| Refuse to revoke the last token without that setting | A revocation must always take effect |
+
+**What it costs.** A node with `allow_hosts`, or on a new machine, that should have no tokens must set `require_tokens = false`.
+
+**What is left.** A backup of the data folder or of `node.open`, from before the first token, still opens it on a new machine. The guide says to back up neither.
+
+**The test.** `tests/operating/a-node-outlasts-its-disk-and-its-role.test.js`. Each case failed before its fix.

@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 
-import { knownBug } from "../known_bugs.js";
 import { Firms, allNeed, eventually } from "./firms.js";
 
 const withoutIndexesAtE = (text, name) => (name === "e-1" ? text.replace(/^indexes = true$/m, "") : text);
@@ -89,31 +88,36 @@ test("in a network of five firms that need four", async (t) => {
     }
   });
 
-  await knownBug(422, t.test.bind(t))("it stays closed on a new machine whose configuration shows no proxy", async () => {
+  await t.test("it stays closed on a new machine whose configuration shows no proxy, also at its second start (bug 422)", async () => {
     await it.stop("e-1");
     ["data", "data-mark", "node.tokens"].forEach((part) => it.remove("e-1", part));
-    it.start("e-1");
-    let reply;
-    await eventually("it answers", async () => Object.keys((reply = await it.info("e-1"))).length);
-    assert.equal(reply.code, "unauthorized");
-  });
-
-  await t.test("on a new machine it refuses what a proxy says that it has forwarded", async () => {
-    await eventually("it answers", async () => Object.keys(await it.info("e-1")).length);
-    for (const name of ["forwarded", "via", "x-forwarded-for", "x-real-ip"]) {
-      assert.equal((await fetch(`${it.url("e-1")}/v1/node`, { headers: { [name]: "proxy" } })).status, 401, name);
+    for (let starts = 0; starts < 2; starts++) {
+      if (starts) await it.stop("e-1");
+      it.start("e-1");
+      let reply;
+      await eventually("it answers", async () => Object.keys((reply = await it.info("e-1"))).length);
+      assert.equal(reply.code, "unauthorized");
     }
   });
 
-  await t.test("behind a proxy it stays closed on a new machine too, which has only its configuration", async () => {
+  await t.test("a node that is open refuses what a proxy says that it has forwarded", async () => {
+    assert.equal((await fetch(`${it.url("a-1")}/v1/node`)).status, 200);
+    for (const name of ["forwarded", "via", "x-forwarded-for", "x-real-ip"]) {
+      assert.equal((await fetch(`${it.url("a-1")}/v1/node`, { headers: { [name]: "proxy" } })).status, 401, name);
+    }
+  });
+
+  await t.test("behind a proxy that its configuration names, it is closed even if it never had a token", async () => {
     await it.stop("e-1");
     ["data", "data-mark", "node.tokens"].forEach((part) => it.remove("e-1", part));
+    // Otherwise the new machine alone would close it.
+    writeFileSync(it.path(`${it.nodes["e-1"].dir}/node.open`), "");
     it.configure("e-1", (text) => text.replace("[api]\n", '[api]\nallow_hosts = ["ledger.example"]\n'));
     it.start("e-1");
     await eventually("it refuses a caller with no token", async () => (await it.get("e-1", "/v1/outputs/0")).code === "unauthorized");
   });
 
-  await knownBug(1747, t.test.bind(t))("one that never had a token opens again by its configuration alone", async () => {
+  await t.test("one that never had a token opens again by its configuration alone (bug 1747)", async () => {
     await it.stop("e-1");
     it.configure("e-1", (text) => text.replace("[api]\n", "[api]\nrequire_tokens = false\n"));
     it.start("e-1");

@@ -27,7 +27,7 @@ pub struct ApiConfig {
     /// On loopback, the host names that the API answers to besides `localhost`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub allow_hosts: Vec<String>,
-    /// Whether requests need a token even if no client is listed. By default they do if `allow_hosts` names a proxy.
+    /// Whether requests need a token even if no client is listed. By default they do if `allow_hosts` names a proxy, and on a new machine.
     pub require_tokens: Option<bool>,
     /// If there are any, every request needs the token of one.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -63,7 +63,7 @@ impl Tokens {
         {
             return Err(ApiConfigError::SharedToken(client.name.clone()));
         }
-        // A proxy takes the API beyond loopback, and a new machine has only the configuration to go by.
+        // A proxy takes the API beyond loopback.
         let is_closed = api.require_tokens.unwrap_or(!api.allow_hosts.is_empty());
         Ok(match self {
             Tokens::NotRequired if clients.is_empty() && !is_closed => Tokens::NotRequired,

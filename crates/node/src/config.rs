@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use trellis_client::restarts::{self, RestartFileError};
 use trellis_ledger::snapshot::Schedule;
 use trellis_ledger::trust::Restarts;
-use trellis_ledger::{Hash, SecretKey};
+use trellis_ledger::{Hash, PublicKey, SecretKey};
 use trellis_store::{Archive, Folder, Options};
 
 use crate::api_config::ApiConfig;
@@ -227,7 +227,7 @@ const NOTES: &[Note] = &[
     Note {
         table: "api",
         key: "require_tokens",
-        comment: "Refuse everyone while no client is listed. That is the default with allow_hosts. Set it behind any proxy.",
+        comment: "Refuse everyone while no client is listed. That is the default with allow_hosts, and on a new machine.",
         example: "true",
     },
     Note {
@@ -335,18 +335,29 @@ impl NodeConfig {
         })
     }
 
-    /// Makes the folder of the vote mark if it is not there.
+    /// Several nodes may be given the same folder, and a key may go on to another network.
+    pub(crate) fn own_vote_mark(&self, key: PublicKey) -> PathBuf {
+        self.vote_mark_folder()
+            .join(format!("{}-{key}", self.network))
+    }
+
+    /// Makes the folder of the vote mark if it is not there. That also tells the node that it has not lost its machine.
+    pub fn make_vote_mark(&self, key: PublicKey) -> Result<Folder, NodeError> {
+        Folder::new(self.own_vote_mark(key))
+            .map_err(|error| NodeError::VoteMark(self.vote_mark_folder(), error))
+    }
+
+    /// The mark beside the configuration `file` which says that the API requires no tokens.
+    pub(crate) fn open_mark(file: &Path) -> PathBuf {
+        file.with_extension("open")
+    }
+
     pub(crate) fn store_options(
         &self,
         key: &SecretKey,
         archive: Option<&Arc<Objects>>,
     ) -> Result<Options, NodeError> {
-        // Several nodes may be given the same folder, and a key may go on to another network.
-        let (path, own) = (
-            self.vote_mark_folder(),
-            format!("{}-{}", self.network, key.public()),
-        );
-        let mark = Folder::new(path.join(own)).map_err(|error| NodeError::VoteMark(path, error))?;
+        let mark = self.make_vote_mark(key.public())?;
         Ok(Options {
             vote_mark: Some(Arc::new(mark)),
             snapshots: Some(self.snapshots.schedule()),
@@ -395,7 +406,7 @@ impl NodeConfig {
         }
     }
 
-    /// Writes it with a comment on each setting.
+    /// Writes a new node's, with a comment on each setting.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
         let mut text = String::from("# The configuration of one Trellis node.\n");
         for table in format!("\n{}", toml::to_string(self)?).split("\n[") {
@@ -405,7 +416,9 @@ impl NodeConfig {
             }
             text += &annotate(name.trim_end_matches(']'), settings);
         }
-        std::fs::write(path, text).map_err(|error| ConfigError::File(path.into(), error))
+        let written = std::fs::write(path, text);
+        (written.and_then(|()| std::fs::write(NodeConfig::open_mark(path), "")))
+            .map_err(|error| ConfigError::File(path.into(), error))
     }
 }
 

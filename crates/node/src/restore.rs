@@ -7,6 +7,7 @@ use trellis_store::{Archiver, Disk, Opened, Options, RestoreError, Restored, rea
 
 use crate::disk_keeper::excess;
 use crate::disk_meter::folder_bytes;
+use crate::token_marks::TokenMarks;
 use crate::{DataFolder, NodeConfig, NodeError, key_file, open_archive};
 
 /// Reads from `source`, and keeps to the node's disk budget as the node itself would. `progress` is told each new tip.
@@ -20,6 +21,8 @@ pub fn restore(
 ) -> Result<Restored, NodeError> {
     let key = key_file::read(&config.key_file)?;
     let folder = DataFolder::open(&config.data, config.network)?;
+    let marks = TokenMarks::of(config, &folder, key.public());
+    marks.remember(&marks.remembered()?.updated(&config.api)?)?;
     let own_archive = config.archive.open()?.filter(|_| !all_history);
     let options = Options {
         restarts: config.restarts()?,

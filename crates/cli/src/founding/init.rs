@@ -135,6 +135,7 @@ pub fn join(args: JoinArgs) -> Result<ExitCode> {
     config.links.seeds = args.seeds;
     let key = key_at(&args.dir.join(&config.key_file))?.public();
     config.save(&path)?;
+    NodeConfig::load(&path)?.make_vote_mark(key)?;
     println!(
         "The node's key is {key}.\nOnce that is in the trust map, start it: trellis node {}",
         path.display()
