@@ -17,6 +17,8 @@ The other used up the default `names_per_day` within a minute at 300 remittances
 Earlier senders already understand the answer `named_once_paid`. From a look-up they get `name: null`. The payee's firm keeps the names of the last 10 s in memory, so the answer reads no details from the database.
 By default an offer no longer draws on `names_per_day`, which saves two reads, and a transaction for a new payee.
 
+The question about the payee is held until the remittance is paid, and is now the usual case. Two gateways of one partner could fill all its 128 places with those, and hold up its offers. So up to 512 of them wait apart. That was found by reading.
+
 A firm that sets `names_per_day` still counts at the offer, since the record's hash is fixed there. An unpaid offer then uses up only that partner's own names.
 
 ## The limits

@@ -17,6 +17,8 @@ use crate::http::{PartnerShare, REPLY_TIME};
 
 /// Each may have dozens of offers, which wait for the partner's earlier transfers.
 const AT_ONCE: usize = 128;
+/// How many more may be held until a remittance is paid. Each of a partner's gateways sends up to 64 of those.
+const HELD_AT_ONCE: usize = 512;
 /// A request counts once for each part of this size, in which a short question takes as much room as a usual one.
 const PART_BYTES: usize = 2 << 10;
 pub const LEAST_QUESTION_BYTES: usize = 512;
@@ -38,6 +40,7 @@ pub struct Allowance {
     next_turn: Mutex<Instant>,
     at_once: Semaphore,
     waiting: Semaphore,
+    held: Semaphore,
     owed: AtomicU32,
     earned: AtomicU32,
 }
@@ -51,6 +54,7 @@ impl Allowance {
             next_turn: Mutex::new(Instant::now()),
             at_once: Semaphore::new(AT_ONCE),
             waiting: Semaphore::new(WAITING_PARTS),
+            held: Semaphore::new(HELD_AT_ONCE),
             owed: AtomicU32::new(0),
             earned: AtomicU32::new(0),
         }
@@ -72,6 +76,11 @@ impl Allowance {
         };
         let permit = timeout(REPLY_TIME, wait).await.ok().flatten();
         permit.ok_or_else(|| ErrorCode::TryLater.because("this firm has sent it too many requests"))
+    }
+
+    /// Gives a `turn` up for a place among the requests that only wait, if one is free. Those must hold up no offer.
+    pub fn stand_aside<'a>(&'a self, turn: SemaphorePermit<'a>) -> SemaphorePermit<'a> {
+        self.held.try_acquire().unwrap_or(turn)
     }
 
     /// For `paid` more remittances. So the rate limits only what leads to no payment.
@@ -132,6 +141,15 @@ mod tests {
         let served = answers.into_iter().filter(|is_ok| *is_ok).count();
         assert!((250..300).contains(&served), "{served} were served");
         assert!(began.elapsed() > Duration::from_secs(4));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_that_stand_aside_leave_room_for_others_up_to_a_bound() {
+        let (allowance, mut held) = (Allowance::new(100.try_into().unwrap()), Vec::new());
+        while let Ok(turn) = allowance.turn(1).await {
+            held.push(allowance.stand_aside(turn));
+        }
+        assert_eq!(held.len(), HELD_AT_ONCE + AT_ONCE);
     }
 
     #[tokio::test(start_paused = true)]

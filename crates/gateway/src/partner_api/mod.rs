@@ -139,8 +139,13 @@ impl PartnerServer {
 
     async fn receive(&self, firm: &str, allowance: &Allowance, request: &Envelope) -> Reply<Value> {
         let message = &request.message;
-        let _turn = allowance.turn(message.len()).await?;
-        let answer_all = async |questions: Vec<Question>| {
+        let turn = allowance.turn(message.len()).await?;
+        let answer_all = async |questions: Vec<Question>, turn| {
+            let only_waits = |it: &Question| matches!(it, Question::Beneficiary { .. });
+            let _place = match questions.iter().all(only_waits) {
+                true => allowance.stand_aside(turn),
+                false => turn,
+            };
             allowance
                 .charge((questions.len() * LEAST_QUESTION_BYTES).saturating_sub(message.len()));
             let answers = self.answer_all(firm, questions).await?;
@@ -152,7 +157,7 @@ impl PartnerServer {
             Message::Hello => Ok(json!(self.greeting)),
             Message::Prices { since } => Ok(json!(self.authorizer.desk.prices(since).await)),
             Message::Prefixes => Ok(json!(self.authorizer.payees.naming.prefixes)),
-            Message::Ask(questions) => Ok(json!(answer_all(questions).await?)),
+            Message::Ask(questions) => Ok(json!(answer_all(questions, turn).await?)),
             // Only these name people, and no two are alike.
             Message::Private(text) if !allowance.heard.is_new(request.sent_ms, &text, now_ms()) => {
                 Err(ErrorCode::TryLater.because("it has had that very message before"))
@@ -160,7 +165,8 @@ impl PartnerServer {
             Message::Private(text) => {
                 let unreadable = |error: Unreadable| ErrorCode::BadRequest.because(error);
                 let mut conversation = Conversation::answer(firm, &self.key).map_err(unreadable)?;
-                let answers = answer_all(conversation.read(&text).map_err(unreadable)?).await?;
+                let questions = conversation.read(&text).map_err(unreadable)?;
+                let answers = answer_all(questions, turn).await?;
                 Ok(conversation.write(&answers).map_err(unreadable)?.into())
             }
         }
