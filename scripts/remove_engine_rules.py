@@ -48,7 +48,7 @@ RULES: dict[str, tuple[str, str, str]] = {
     "go_on_past_a_hole": ("pages/src/log.rs", "&& !has_changed {", "&& !has_changed && false {"),
     "pages_are_tagged": ("pages/src/page.rs", "(secret.tag(body) == Hash(*tag))", "(secret.tag(body) == Hash(*tag) || true)"),
     "keys_prove_themselves": ("pages/src/key.rs", "KEY_ID.hash(&secret.0)", "KEY_ID.hash(&secret.0[1..])"),
-    "endings_destroy_keys": ("pages/src/locker.rs", "self.keys.retain(|(key, _)| !scope.ends(&key.lock));", ""),
+    "endings_destroy_keys": ("pages/src/locker.rs", "self.held.retain(|it| !scope.ends(&it.key.lock));", ""),
     "ended_keys_are_refused": ("pages/src/locker.rs", "self.end_of(&key.lock).is_none() &&", ""),
     "erasures_spare_later_keys": ("pages/src/key.rs", "lock.made < self.at &&", ""),
     "late_items_are_erased": ("pages/src/writing.rs", "if locker.end_of(&lock).is_some() {", "if false {"),

@@ -11,6 +11,9 @@ use trellis_ledger::Hash;
 use trellis_page_store::{DiskFolder, Postgres};
 use trellis_pages::*;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const GAP: Duration = Duration::from_millis(25);
 const CONTACTS_A_TURN: u64 = 4_096;
 
@@ -117,7 +120,7 @@ async fn main() {
         .await
         .unwrap();
     let (folder, secret) = (
-        DiskFolder::open(path.path()).await.unwrap(),
+        DiskFolder::open(path.path()).unwrap(),
         LogSecret::from_seed(&[1; 32]),
     );
     let log = Log::open(Postgres(pool), folder, secret, Process(1))

@@ -3,7 +3,7 @@
 //! | Copy | Here | Keeps |
 //! | --- | --- | --- |
 //! | [`Database`](trellis_pages::Database) | [`Postgres`], [`Sqlite`] | The tables `private_…`. On PostgreSQL a turn is one call of a function |
-//! | [`Folder`](trellis_pages::Folder) | [`DiskFolder`] | Pages in fjall, which only appends. Keys and phone numbers in a SQLite file, which overwrites what it deletes |
+//! | [`Folder`](trellis_pages::Folder) | [`DiskFolder`] | Pages in fjall, which only appends. Keys and phone numbers in a flat file, in which an erasure overwrites them |
 
 mod columns;
 mod folder;
@@ -12,6 +12,6 @@ mod sqlite;
 #[cfg(test)]
 mod tests;
 
-pub use folder::DiskFolder;
+pub use folder::{Claims, DiskFolder};
 pub use postgres::Postgres;
 pub use sqlite::Sqlite;

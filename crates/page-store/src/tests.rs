@@ -167,7 +167,7 @@ fn ending(id: &str, ledger: u64, contact: Option<Hash>) -> Ending {
 
 impl<D: Database> Twin<D> {
     async fn start(database: D, path: &Path) -> Twin<D> {
-        Twin::with(database, DiskFolder::open(path).await.unwrap()).await
+        Twin::with(database, DiskFolder::open(path).unwrap()).await
     }
 
     async fn with(database: D, folder: DiskFolder) -> Twin<D> {
@@ -267,12 +267,7 @@ async fn twins_hear_of_each_others_pages_appends_blocks_and_promises(site: impl 
     );
     assert_eq!(reply.twins[0].in_step, Some(version));
     assert_eq!(two.has(4).await, "PPPL");
-    let claims = two
-        .folder
-        .claims(&[text("+1"), text(NUMBER)])
-        .await
-        .unwrap()
-        .0;
+    let claims = two.folder.claims(&[text("+1"), text(NUMBER)]).unwrap().0;
     assert_eq!(claims, [vec![], vec![(text("ann"), Hash([1; 32]))]]);
 
     drop(two);
@@ -487,10 +482,12 @@ async fn an_erasure_leaves_no_key_or_number_in_the_folders_files() {
         .await;
     let lockers = twin.folder.lockers(&[text("ann")]).await.unwrap();
     let mut secrets = Vec::from_iter(lockers[0].keys().map(|it| it.secret.0.to_vec()));
-    secrets.push(NUMBER.into());
+    secrets.push(PhoneTag::of(&text(NUMBER)).0.into());
     assert_eq!(secrets.iter().filter(|it| files_have(&path, it)).count(), 3);
     twin.write(&[], &[ending("ann", 2, None)]).await;
+    secrets.push(NUMBER.into());
     assert!(!secrets.iter().any(|it| files_have(&path, it)));
+    assert_eq!(twin.folder.claims(&[text(NUMBER)]).unwrap().0, [[]]);
     assert_eq!(twin.has(3).await, "EEP");
 }
 
@@ -522,31 +519,53 @@ async fn a_folder_counts_the_pages_and_contacts_that_it_lacks_until_they_come() 
 }
 
 #[tokio::test]
-async fn a_write_that_is_cut_off_after_any_of_its_steps_is_whole_or_absent() {
+async fn a_start_destroys_the_keys_that_a_kill_has_left_behind() {
     let site = OnSqlite::new("").await;
-    let path = |name: &str| site.0.path().join(name);
-    let mut author = Twin::start(site.database(), &path("author")).await;
-    author
-        .write(&[contact("ann", 1), of("ann", 2, 1)], &[])
-        .await;
-    let names = Vec::from_iter(author.tips.clone());
-    let bytes = author.folder.pages(&names).await.unwrap().remove(0);
-    let locker = author
-        .folder
-        .lockers(&[text("ann")])
+    let (path, keys) = (
+        site.0.path().join("folder"),
+        site.0.path().join("folder/keys"),
+    );
+    let mut twin = Twin::start(site.database(), &path).await;
+    twin.write(&[contact("ann", 1), of("bea", 2, 1)], &[]).await;
+    let unerased = std::fs::read(&keys).unwrap();
+    twin.write(&[], &[ending("ann", 2, None)]).await;
+    let erased = std::fs::read(&keys).unwrap();
+    drop(twin);
+    // As if the erasure had not been wiped, and the next write had got no further than its keys.
+    std::fs::write(&keys, unerased.repeat(2)).unwrap();
+    let twin = Twin::start(site.database(), &path).await;
+    assert_eq!(std::fs::read(&keys).unwrap(), erased);
+    assert_eq!(twin.folder.claims(&[text(NUMBER)]).unwrap().0, [[]]);
+    assert_eq!(twin.has(2).await, "EP");
+}
+
+#[tokio::test]
+async fn a_folder_whose_keys_are_cut_short_or_damaged_says_so() {
+    let site = OnSqlite::new("").await;
+    let (path, keys) = (
+        site.0.path().join("folder"),
+        site.0.path().join("folder/keys"),
+    );
+    Twin::start(site.database(), &path)
         .await
+        .write(&[contact("ann", 1)], &[])
+        .await;
+    let sound = std::fs::read(&keys).unwrap();
+    let claims = DiskFolder::open(&path)
         .unwrap()
-        .remove(0);
-    for (steps, left) in [(1, "LL"), (2, "PP")] {
-        let folder = DiskFolder::open(&path(left)).await.unwrap();
-        let pages = [(Page::from_bytes(&bytes, &secret()).unwrap(), bytes.clone())];
-        folder
-            .write_in_part(&pages, &[(text("ann"), locker.clone())], steps)
-            .await;
-        drop(folder);
-        let mut twin = Twin::start(site.database(), &path(left)).await;
-        assert_eq!(twin.has(2).await, left);
-        assert_eq!(twin.listen().await.folder.tips, author.tips);
-        assert_eq!(twin.has(2).await, "PP");
+        .claims(&[text(NUMBER)])
+        .unwrap()
+        .0;
+    assert_eq!(claims, [[(text("ann"), Hash([1; 32]))]]);
+    std::fs::write(&keys, &sound[1..]).unwrap();
+    assert!(DiskFolder::open(&path).is_err());
+    for place in [0, 40] {
+        let mut damaged = sound.clone();
+        damaged[place] ^= 1;
+        std::fs::write(&keys, damaged).unwrap();
+        assert!(
+            DiskFolder::open(&path).is_err(),
+            "a number would be nobody's"
+        );
     }
 }

@@ -146,7 +146,7 @@ fn add_keys(page: &Page, secrets: &[Hash], lockers: &mut Lockers, claims: &mut V
             lock: lock.clone(),
             secret,
         };
-        if lockers.of(&lock.customer).add(key, phone.clone()) {
+        if lockers.of(&lock.customer).add(key, phone.as_ref()) {
             claims.extend(lock.contact.map(|details| Claim {
                 customer: lock.customer.clone(),
                 details,

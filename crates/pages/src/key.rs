@@ -37,7 +37,7 @@ pub struct Lock {
     pub id: [u8; 8],
 }
 
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Key {
     pub lock: Lock,
     pub secret: Hash,

@@ -47,7 +47,7 @@ pub use failure::Failure;
 pub use folder::{Folder, FolderWrite, Summary};
 pub use item::{About, Item, Sealed};
 pub use key::{Ending, Epoch, Key, Lock, Scope};
-pub use locker::Locker;
+pub use locker::{Held, Locker, PhoneTag};
 pub use log::{Log, Reply, Request};
 pub use page::{Lineage, LogSecret, Page, PageName, Tips};
 pub use reading::{Kept, find};

@@ -43,11 +43,11 @@ impl Contents {
     }
 
     pub fn claims(&self, number: &Text) -> Vec<(Text, Hash)> {
-        let all = (self.lockers.iter()).flat_map(|(id, it)| it.phones().map(move |it| (id, it)));
-        Vec::from_iter(
-            all.filter(|(_, it)| it.0 == number)
-                .map(|(id, it)| (id.clone(), it.1)),
-        )
+        let held = self.lockers.values().flat_map(|it| &it.held);
+        let locks = held
+            .filter(|it| it.phone == Some(PhoneTag::of(number)))
+            .map(|it| &it.key.lock);
+        Vec::from_iter(locks.map(|it| (it.customer.clone(), it.contact.unwrap())))
     }
 }
 

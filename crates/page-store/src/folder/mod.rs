@@ -1,145 +1,140 @@
 //! The private log in a gateway's folder.
 //!
-//! A write must be whole across two stores. One that changes no locker is one batch of fjall's, and takes one sync. Any other
-//! takes three steps:
-//!
-//! 1. The pages' bytes go to fjall, and are synced. Nothing names them yet.
-//! 2. One transaction of SQLite's writes the lockers, and a [`Step`] that names the pages. This is the write's commit.
-//! 3. Fjall lists the pages. If that is lost, the next start does it again from the step.
+//! A write syncs its new keys, if it has any. Then it commits one batch of fjall's, which makes it whole. Last it wipes the keys
+//! that have ended, and the next start does that again.
 
 mod lockers;
 mod shelf;
-mod step;
+mod slots;
 
+use std::fs::File;
 use std::path::Path;
+use std::sync::Arc;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
+use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use trellis_books::Text;
-use trellis_ledger::Hash;
+use trellis_ledger::{Hash, encode};
 use trellis_pages::{
-    Epoch, Failure, Folder, FolderWrite, Lineage, Locker, Page, PageName, Sealed, Summary,
+    Epoch, Failure, Folder, FolderWrite, Lineage, Locker, PageName, Sealed, Summary,
 };
 
-use self::lockers::Lockers;
+use self::lockers::{Lockers, Slots};
 use self::shelf::Shelf;
-use self::step::Step;
 use crate::columns::Fallible;
+
+const CACHE_BYTES: u64 = 256 << 20;
+const STATE: &[u8] = b"state";
 
 /// Its calls block on the disk, so give the log a thread of its own.
 #[derive(Clone)]
-pub struct DiskFolder {
+pub struct DiskFolder(Arc<Parts>);
+
+struct Parts {
+    database: Database,
     shelf: Shelf,
     lockers: Lockers,
+    notes: Keyspace,
 }
 
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct State {
+    summary: Summary,
+    slots: Slots,
+}
+
+/// A customer, and the hash of its details.
+pub type Claims = Vec<(Text, Hash)>;
+
 impl DiskFolder {
-    pub async fn open(path: &Path) -> Result<DiskFolder, Failure> {
-        let open = async {
-            std::fs::create_dir_all(path)?;
-            let shelf = Shelf::open(&path.join("pages"))?;
-            let lockers = Lockers::open(&path.join("keys.sqlite")).await?;
-            let (step, listed) = (lockers.last_step().await?, shelf.state()?.number);
-            if step.number == listed + 1 {
-                let read = |name| Ok(Page::deserialize(&mut &shelf.bytes(name)?[..])?);
-                let pages: Vec<Page> = step.pages.iter().map(read).collect::<Fallible<_>>()?;
-                shelf.commit(&[], Some((&step, &Vec::from_iter(&pages))), true)?;
-            } else if step.number != listed {
-                return Err("its pages and its keys are from different times; move it away, and it is loaded again from the database".into());
-            }
-            Ok(DiskFolder { shelf, lockers })
-        };
-        open.await.map_err(Failure::Folder)
+    /// It reads all keys, to index their phone numbers.
+    pub fn open(path: &Path) -> Result<DiskFolder, Failure> {
+        let parts = Parts::open(path).map_err(Failure::Folder)?;
+        Ok(DiskFolder(parts.into()))
     }
 
-    /// For each number, the customers whose lockers have it, each with the hash of those details. With them comes the last
-    /// ending as it was just then.
-    pub async fn claims(
-        &self,
-        numbers: &[Text],
-    ) -> Result<(Vec<Vec<(Text, Hash)>>, Epoch), Failure> {
-        self.lockers.claims(numbers).await.map_err(Failure::Folder)
+    /// For each number, those whose lockers have it. With them comes the last ending, as it was once they had been read.
+    pub fn claims(&self, numbers: &[Text]) -> Result<(Vec<Claims>, Epoch), Failure> {
+        let claims = each(numbers, |it| self.0.lockers.claims(it))?;
+        let state = read_state(&self.0.notes).map_err(Failure::Folder)?;
+        Ok((claims, state.summary.last_ending))
+    }
+}
+
+impl Parts {
+    fn open(path: &Path) -> Fallible<Parts> {
+        let builder = Database::builder(path.join("pages")).cache_size(CACHE_BYTES);
+        let database = builder.journal_compression(CompressionType::None).open()?;
+        let notes = database.keyspace("notes", KeyspaceCreateOptions::default)?;
+        let lockers = Lockers::open(&database, &path.join("keys"), &read_state(&notes)?.slots)?;
+        File::open(path)?.sync_all()?;
+        Ok(Parts {
+            shelf: Shelf::open(&database)?,
+            database,
+            lockers,
+            notes,
+        })
     }
 
-    async fn try_write(&self, write: FolderWrite) -> Fallible<Summary> {
-        let before = self.shelf.state()?;
-        let pages = Vec::from_iter(write.pages.iter().map(|(page, _)| page));
-        let mut step = Step {
-            number: before.number,
-            pages: pages.iter().map(|it| it.lineage.name).collect(),
-            tips: write.tips,
-            last_ending: write.last_ending,
-            lacked: write.lacked,
-            lacked_contacts: before.summary.lacked_contacts,
-        };
-        if write.lockers.is_empty() {
-            self.shelf
-                .commit(&write.pages, Some((&step, &pages)), true)?;
-        } else {
-            self.shelf.commit(&write.pages, None, true)?;
-            step.number += 1;
-            self.lockers.write(&write.lockers, &mut step).await?;
-            self.shelf.commit(&[], Some((&step, &pages)), false)?;
-            if pages.iter().any(|it| !it.endings.is_empty()) {
-                self.lockers.scrub().await?;
-            }
-        }
-        Ok(self.shelf.state()?.summary)
+    fn write(&self, write: FolderWrite) -> Fallible<Summary> {
+        let State {
+            mut summary,
+            mut slots,
+        } = read_state(&self.notes)?;
+        let mut batch = self
+            .database
+            .batch()
+            .durability(Some(PersistMode::SyncData));
+        summary.lacked_pages = self.shelf.add(&write, summary.lacked_pages, &mut batch)?;
+        (summary.tips, summary.last_ending) = (write.tips, write.last_ending);
+        let staged = (self.lockers).stage(
+            write.lockers,
+            &mut slots,
+            &mut summary.lacked_contacts,
+            &mut batch,
+        )?;
+        let state = State { summary, slots };
+        batch.insert(&self.notes, STATE, encode(&state));
+        batch.commit()?;
+        self.lockers.finish(staged)?;
+        Ok(state.summary)
     }
 }
 
 impl Folder for DiskFolder {
     async fn summary(&self) -> Result<Summary, Failure> {
-        (self.shelf.state().map(|it| it.summary)).map_err(Failure::Folder)
+        (read_state(&self.0.notes).map(|it| it.summary)).map_err(Failure::Folder)
     }
 
     async fn has(&self, names: &[PageName]) -> Result<Vec<bool>, Failure> {
-        each(names, |it| self.shelf.has(it))
+        each(names, |it| self.0.shelf.has(it))
     }
 
     async fn pages(&self, names: &[PageName]) -> Result<Vec<Vec<u8>>, Failure> {
-        each(names, |it| self.shelf.bytes(it))
+        each(names, |it| self.0.shelf.bytes(it))
     }
 
     async fn lineages(&self, top: PageName, most: usize) -> Result<Vec<Lineage>, Failure> {
-        self.shelf.lineages(&top, most).map_err(Failure::Folder)
+        self.0.shelf.lineages(&top, most).map_err(Failure::Folder)
     }
 
     async fn lockers(&self, customers: &[Text]) -> Result<Vec<Locker>, Failure> {
-        self.lockers.read(customers).await.map_err(Failure::Folder)
+        each(customers, |it| self.0.lockers.read(it))
     }
 
     async fn items(&self, names: &[Hash]) -> Result<Vec<Vec<Sealed>>, Failure> {
-        each(names, |it| self.shelf.items(it))
+        each(names, |it| self.0.shelf.items(it))
     }
 
     async fn write(&self, write: FolderWrite) -> Result<Summary, Failure> {
-        self.try_write(write).await.map_err(Failure::Folder)
+        self.0.write(write).map_err(Failure::Folder)
     }
+}
+
+fn read_state(notes: &Keyspace) -> Fallible<State> {
+    Ok((notes.get(STATE)?).map_or(Ok(State::default()), |it| borsh::from_slice(&it))?)
 }
 
 fn each<K, V>(keys: &[K], read: impl Fn(&K) -> Fallible<V>) -> Result<Vec<V>, Failure> {
     (keys.iter().map(read).collect::<Fallible<_>>()).map_err(Failure::Folder)
-}
-
-#[cfg(test)]
-impl DiskFolder {
-    /// The first `steps` of an empty folder's first write.
-    pub(crate) async fn write_in_part(
-        &self,
-        pages: &[(Page, Vec<u8>)],
-        lockers: &[(Text, Locker)],
-        steps: u8,
-    ) {
-        let names = Vec::from_iter(pages.iter().map(|(it, _)| it.lineage.name));
-        let mut step = Step {
-            number: 1,
-            tips: names.iter().copied().collect(),
-            pages: names,
-            ..Step::default()
-        };
-        self.shelf.commit(pages, None, true).unwrap();
-        if steps > 1 {
-            self.lockers.write(lockers, &mut step).await.unwrap();
-        }
-    }
 }

@@ -2,15 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::path::Path;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use fjall::config::CompressionPolicy;
-use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
-use trellis_ledger::{Hash, encode};
-use trellis_pages::{Lineage, Page, PageName, Sealed, Summary};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch};
+use trellis_ledger::Hash;
+use trellis_pages::{FolderWrite, Lineage, PageName, Sealed};
 
-use super::step::Step;
 use crate::columns::{
     Bytes, Fallible, NAME_BYTES, name_bytes, read_lineage, read_name, tips_bytes,
 };
@@ -19,32 +17,20 @@ use crate::columns::{
 const PIECE_BYTES: usize = 4_000;
 /// The index goes by this much of an item's name. An item that shares it by chance is told apart when it is read.
 const INDEXED_BYTES: usize = 12;
-const STATE: &[u8] = b"state";
 
-#[derive(Clone)]
 pub struct Shelf {
-    database: Database,
     /// By a page's name and the piece's number. Keys rise, so fjall hardly ever writes a piece again.
     pieces: Keyspace,
     /// The parents of each page that the folder has.
     lineages: Keyspace,
     /// An item's name, its page's name and its start there, and then its end.
     items: Keyspace,
-    /// The [`State`], and the names of the pages that are lacking.
-    notes: Keyspace,
-}
-
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub struct State {
-    /// Of the last step that has been listed.
-    pub number: u64,
-    pub summary: Summary,
+    /// The names of the pages that the ledger names, and the folder lacks.
+    lacked: Keyspace,
 }
 
 impl Shelf {
-    pub fn open(path: &Path) -> Fallible<Shelf> {
-        let builder = Database::builder(path).journal_compression(CompressionType::None);
-        let database = builder.worker_threads(2).open()?;
+    pub fn open(database: &Database) -> Fallible<Shelf> {
         let options = || {
             KeyspaceCreateOptions::default()
                 .data_block_compression_policy(CompressionPolicy::disabled())
@@ -53,13 +39,8 @@ impl Shelf {
             pieces: database.keyspace("pieces", options)?,
             lineages: database.keyspace("lineages", options)?,
             items: database.keyspace("items", options)?,
-            notes: database.keyspace("notes", options)?,
-            database,
+            lacked: database.keyspace("lacked", options)?,
         })
-    }
-
-    pub fn state(&self) -> Fallible<State> {
-        Ok((self.notes.get(STATE)?).map_or(Ok(State::default()), |it| borsh::from_slice(&it))?)
     }
 
     pub fn has(&self, name: &PageName) -> Fallible<bool> {
@@ -109,73 +90,40 @@ impl Shelf {
         Ok(part.ok_or("a piece of a page is cut short")?.into())
     }
 
-    /// Stores the bytes of the `new` pages, and makes those that are `listed` part of the folder.
-    pub fn commit(
+    /// Returns how many pages are lacking after that, if `lacking` were before.
+    pub fn add(
         &self,
-        new: &[(Page, Bytes)],
-        listed: Option<(&Step, &[&Page])>,
-        syncs: bool,
-    ) -> Fallible<()> {
-        let mut batch = self.database.batch();
-        for (page, bytes) in new {
+        write: &FolderWrite,
+        mut lacking: u64,
+        batch: &mut OwnedWriteBatch,
+    ) -> Fallible<u64> {
+        for (page, bytes) in &write.pages {
+            let name = name_bytes(&page.lineage.name);
             for (number, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
                 batch.insert(&self.pieces, piece_key(&page.lineage.name, number), piece);
             }
-        }
-        if let Some((step, pages)) = listed {
-            for page in pages {
-                let name = name_bytes(&page.lineage.name);
-                for (item, range) in page.item_ranges() {
-                    let [start, end] =
-                        [range.start, range.end].map(|it| u32::try_from(it).map(u32::to_be_bytes));
-                    batch.insert(
-                        &self.items,
-                        [&item.0[..INDEXED_BYTES], &name, &start?].concat(),
-                        end?,
-                    );
-                }
-                batch.insert(&self.lineages, name, tips_bytes(&page.lineage.parents));
+            for (item, range) in page.item_ranges() {
+                let [start, end] =
+                    [range.start, range.end].map(|it| u32::try_from(it).map(u32::to_be_bytes));
+                batch.insert(
+                    &self.items,
+                    [&item.0[..INDEXED_BYTES], &name, &start?].concat(),
+                    end?,
+                );
             }
-            self.note(step, &mut batch)?;
+            if lacking > 0 && self.lacked.contains_key(&name)? {
+                lacking -= 1;
+                batch.remove(&self.lacked, &name[..]);
+            }
+            batch.insert(&self.lineages, name, tips_bytes(&page.lineage.parents));
         }
-        batch.commit()?;
-        if syncs {
-            self.database.persist(PersistMode::SyncData)?;
-        }
-        Ok(())
-    }
-
-    fn note(&self, step: &Step, batch: &mut fjall::OwnedWriteBatch) -> Fallible<()> {
-        let mut lacked_pages = self.state()?.summary.lacked_pages;
-        for name in BTreeSet::from_iter(step.lacked.iter().chain(&step.pages)) {
-            let key = name_bytes(name);
-            match (self.notes.contains_key(&key)?, step.pages.contains(name)) {
-                (false, false) => {
-                    lacked_pages += 1;
-                    batch.insert(&self.notes, key, []);
-                }
-                (true, true) => {
-                    lacked_pages -= 1;
-                    batch.remove(&self.notes, key);
-                }
-                _ => {}
+        for name in BTreeSet::from_iter(write.lacked.iter().map(name_bytes)) {
+            if !self.lacked.contains_key(&name)? {
+                lacking += 1;
+                batch.insert(&self.lacked, name, []);
             }
         }
-        let summary = Summary {
-            tips: step.tips.clone(),
-            last_ending: step.last_ending,
-            lacked_pages,
-            lacked_contacts: step.lacked_contacts,
-        };
-        batch.insert(
-            &self.notes,
-            STATE,
-            encode(&State {
-                number: step.number,
-                summary,
-            }),
-        );
-        Ok(())
+        Ok(lacking)
     }
 }
 
