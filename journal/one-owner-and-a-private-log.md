@@ -54,3 +54,16 @@ Five rules were missed by those seeds and by all the scenarios that had been wri
 So random faults are weak at races of a few milliseconds, and the simulator cannot show that no such rule is still lacking.
 
 It leaves out restarts of the network, `rebuild`, a second seed, and copies on two databases. The real copies of `page-store` are held to the same traits by ten tests, and do not run under it.
+
+## What the switch still needs
+
+| Part | What is there | What is not |
+| --- | --- | --- |
+| A driver | `tests/sim/driver.rs`, in virtual time | Threads for the engine, the log, fetches, saves and reading ledgers. `trellis-client`'s `dispatch` already sends appends |
+| Details | Items by name, about a customer, a contact or the firm | The two parts of a remittance within the firm, and the payee's name that comes later. Each is one more item, under a name derived from the details' hash |
+| Unpaid offers | One that is refused writes nothing | One that is authorized and lapses stays until its customer is erased, where today it is deleted. Its item needs a key that ends unless it is paid |
+| The audit log, allowances, webhooks' fates, payouts' rows | They can be kept as items | A reader that folds new items into their state, and numbers audit entries |
+| `lost` | The folder counts the pages that the ledger names and it lacks | Waiting 60 s before an API says so |
+| Half a restore | PostgreSQL is refused until all the log's primary keys exist | A restore of data alone, or of some tables. On SQLite the caller must supply the incarnation |
+| Offers of a dead twin | The engine hands over its appends | Making the offers again from the items |
+| An erasure | It waits for the database, the folder and running twins | Waiting for SQL's tables |
