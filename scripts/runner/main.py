@@ -44,8 +44,8 @@ class Run:
 
     def add(self, kind: Kind, name: str, *command: str) -> None:
         job = Job(kind, name, command, TIMES.get(name, USUAL_PURE_COST if kind is Kind.PURE else USUAL_COST))
-        # The longest is last, and so starts first.
-        bisect.insort_left(self.waiting[kind], job, key=lambda it: it.expected.seconds)
+        # The longest is last, and so starts first. A job that takes two cores counts double.
+        bisect.insort_left(self.waiting[kind], job, key=lambda it: it.expected.seconds * it.expected.cores)
 
     def take_declared_jobs(self) -> None:
         with self.declared.open("rb") as file:

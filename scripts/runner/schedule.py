@@ -17,7 +17,7 @@ BUSY_SHARE = 0.7
 CORES_FOR_A_SHARED_JOB, SLOW_SYNC_MS = 2, 10
 # A network is busiest as it starts.
 GAP_BETWEEN_STARTS_S = 0.5
-# Two timed jobs share these, unless together they would keep more than three of them busy.
+# Two timed jobs share these, unless together they would keep more than three of them busy. When the lab is over, each number doubles.
 CORES_FOR_TIMED, TIMED_JOBS_AT_ONCE, MOST_TIMED_WEIGHT = 8, 2, 3
 # On fewer, the lab's load would take fewer threads.
 CORES_FOR_THE_LAB = 24
@@ -47,7 +47,8 @@ class Schedule:
     def __init__(self, cores: Cores, is_isolated: bool):
         self.cores, self.is_isolated = cores, is_isolated
         self.reserves_cores = is_isolated and len(cores) >= CORES_FOR_TIMED + CORES_FOR_THE_LAB
-        self.for_others = cores[CORES_FOR_TIMED:] if self.reserves_cores else cores
+        self.for_the_lab = cores[CORES_FOR_TIMED:] if self.reserves_cores else cores
+        self.never_timed = cores[2 * CORES_FOR_TIMED :] if self.reserves_cores else cores
 
     def cores_for(self, job: Job, moment: Moment) -> Cores | None:
         """None if the job must wait."""
@@ -65,12 +66,15 @@ class Schedule:
         if moment.has(Kind.SHARED) or not self.reserves_cores and moment.count(Kind.PURE, Kind.TIMED):
             return None
         if job.kind is Kind.LAB:
-            return self.for_others if moment.count(Kind.LAB) * CORES_FOR_A_LAB_JOB < len(self.cores) else None
+            return self.for_the_lab if moment.count(Kind.LAB) * CORES_FOR_A_LAB_JOB < len(self.cores) else None
         if not self.reserves_cores:
             return None if moment.has(Kind.LAB) else self.cores
-        jobs = moment.count(Kind.TIMED)
-        fits = jobs < TIMED_JOBS_AT_ONCE and moment.weight(Kind.TIMED) + job.expected.cores <= MOST_TIMED_WEIGHT
-        return self.cores[:CORES_FOR_TIMED] if fits or jobs == 0 else None
+        return self.reserved_for(job, moment)
+
+    def reserved_for(self, job: Job, moment: Moment) -> Cores | None:
+        jobs, scale = moment.count(Kind.TIMED), 1 if moment.has(Kind.LAB) else 2
+        fits = jobs < scale * TIMED_JOBS_AT_ONCE and moment.weight(Kind.TIMED) + job.expected.cores <= scale * MOST_TIMED_WEIGHT
+        return self.cores[: scale * CORES_FOR_TIMED] if fits or jobs == 0 else None
 
     def has_room_to_share(self, job: Job, moment: Moment) -> bool:
         jobs, busy = moment.count(Kind.SHARED), max(moment.weight(Kind.SHARED), moment.busy_cores)
@@ -89,4 +93,4 @@ class Schedule:
             room = len(self.cores) / 4 if self.reserves_cores else 0
         if moment.weight(Kind.PURE) + 1 > room:
             return None
-        return self.for_others if moment.has(Kind.STEP, Kind.TIMED) else self.cores
+        return self.never_timed if moment.has(Kind.STEP, Kind.TIMED) else self.cores

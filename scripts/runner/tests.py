@@ -98,7 +98,9 @@ class Schedules(unittest.TestCase):
     def test_timed_jobs_have_cores_that_nothing_else_gets(self) -> None:
         running = started(*[job(Kind.PURE), job(Kind.LAB), job(Kind.TIMED)] * 30)
         self.assertEqual([it.job.kind for it in running], [Kind.TIMED] * 2 + [Kind.LAB] * 4 + [Kind.PURE] * 8)
-        self.assertEqual([it.cores for it in running], [frozenset(range(8))] * 2 + [frozenset(range(8, 32))] * 12)
+        self.assertEqual([it.cores for it in running], [frozenset(range(8))] * 2 + [frozenset(range(8, 32))] * 4 + [frozenset(range(16, 32))] * 8)
+        without_the_lab = started(*[job(Kind.PURE), job(Kind.TIMED)] * 30)
+        self.assertEqual([it.cores for it in without_the_lab], [frozenset(range(16))] * 4 + [frozenset(range(16, 32))] * 8)
 
     def test_on_a_small_machine_a_timed_job_runs_alone(self) -> None:
         self.assertEqual([it.job.kind for it in started(*[job(Kind.PURE), job(Kind.TIMED)] * 3, cores=16)], [Kind.TIMED])

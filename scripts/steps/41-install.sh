@@ -13,8 +13,9 @@ git ls-files -z --cached --others --exclude-standard | tar -c --null --ignore-fa
 commands=$(sed -n '/^```sh/,/^```/{/^```/!p}' docs/start/installing.md)
 echo '{ "type": "module" }' >"$INSTALLED/package.json"
 # This compiles the program as it is shipped. The other steps run a build with the features that the tests turn on.
+# It gives way to that build a little, since the store's long test waits for it.
 (cd "$INSTALLED" && REPOSITORY=file://$TEST_RUN/repository CARGO_INSTALL_ROOT=$INSTALLED CARGO_TERM_QUIET=true \
-  env -u CARGO_TARGET_DIR bash -euc "$commands")
+  env -u CARGO_TARGET_DIR nice -n 3 bash -euc "$commands")
 
 cd tests
 TRELLIS_BIN=$INSTALLED/bin job_for_each_file shared installed.test.js
