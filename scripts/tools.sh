@@ -135,7 +135,7 @@ compile() {
 }
 
 # The folders in crates/ that do no I/O, and those whose tests have a step to themselves. The step `rust` has all others.
-export CORE_CRATES='ed25519|quorum|scp|ledger|books|replica|tidy' CRATES_WITH_A_STEP='sim|store|cli|lab'
+export CORE_CRATES='ed25519|quorum|scp|ledger|books|replica|engine|tidy' CRATES_WITH_A_STEP='sim|store|cli|lab'
 
 # for_test_binaries CRATES FUNCTION: builds, and calls the function for each binary of tests as soon as that is there.
 # CRATES is a pattern for folders in crates/. The function runs in the crate's folder, as `cargo test` would. It gets the binary,
