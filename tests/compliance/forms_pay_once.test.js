@@ -164,23 +164,23 @@ test("a held refund shows on its payment's page, and is paid once though it is o
   await eventually("it is paid", async () => (await left()) === "70.00");
 });
 
-test("reloading the page of a refund that waited does not order it again once it has been refused", async (t) => {
+test("a refund that waited is not ordered again, by a reload or from another tab, once it has been refused", async (t) => {
   const { shop, path, left } = await sale();
   const screening = t.mock.method(north.receiver, "screen", ({ data }) => ({ verdict: data.kind === "refund" ? "hold" : "allow" }));
-  const page = await open(t, path);
-  assert.match(await submit(page, "Refund", PART), /Nothing is paid yet/);
+  const [first, page] = [await open(t, path), await open(t, path)];
+  assert.match(await submit(first, "Refund", PART), /Nothing is paid yet/);
   const { id } = await north.receiver.expect("review.held", ({ proposal }) => proposal.customer === shop);
   await north.call("PUT", `/v1/reviews/${id}/decision`, { allow: false });
   screening.mock.restore();
-  await page.reload();
-  assert.match(await said(page), /Nothing was ordered. A review has refused/);
+  await first.reload();
+  assert.match(await submit(page, "Refund", PART), /Nothing was ordered. A review has refused/);
   assert.equal(await left(), "100.00");
   await submit(page, "Order it anew");
   await eventually("it is paid", async () => (await left()) === "70.00");
 });
 
 for (const how of ["refused", "cancelled"]) {
-  test(`reloading the page of a redemption that waited does not place it again once it has been ${how}`, async (t) => {
+  test(`a redemption that waited is not placed again, by a reload or from another tab, once it has been ${how}`, async (t) => {
     const amount = `${700 + ++count}.00`;
     const screening = t.mock.method(north.receiver, "screen", ({ data }) => ({ verdict: data.amount === amount ? "hold" : "allow" }));
     const [page, order] = [await open(t, "treasury"), { ...redemption(), amount }];
@@ -193,8 +193,10 @@ for (const how of ["refused", "cancelled"]) {
     await eventually("it has ended", async () => ["failed", "cancelled"].includes((await placed()).status));
     screening.mock.restore();
     await page.reload();
+    const other = await open(t, "treasury");
+    await submit(other, "Place the order", order);
     assert.equal(await ordersLike(order), 1);
-    await submit(page, "Order it anew");
+    await submit(other, "Order it anew");
     assert.equal(await ordersLike(order), 2);
   });
 }

@@ -122,13 +122,13 @@ pub async fn save(
         page: "customers",
         back: format!("/office/customers?customer={id}"),
         posted: &posted,
+        subject: html! {},
     };
     if is_blocked_anyway {
-        let body = html! {
+        let verdict = html! {
             p.verdict role="status" { strong { "The block holds." } " Someone has changed this customer's controls since the page was opened, so your limits were not saved. Check them, and save again." }
-            (filled)
         };
-        return Ok(form.say(body, None).await);
+        return Ok(form.say(verdict, filled).await);
     }
     Ok(form.saved_or(outcome, filled).await)
 }

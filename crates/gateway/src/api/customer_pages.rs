@@ -14,6 +14,7 @@ use super::controls_form::{self, Shown};
 use super::entry_pages::{entry_path, other_side, refund_cell, remarks, review_mark};
 use super::extract::{Caller, Page};
 use super::facts::{facts, outline};
+use super::forms::waiting::Waiting;
 use super::layout::{filled, grouped, money, older, problem, show, table, time, words};
 use super::parameters::taking;
 use super::state::{Api, Shared, is_suspense, seek};
@@ -62,6 +63,7 @@ async fn customers(api: Shared, caller: Caller, uri: Uri) -> Reply<Response> {
 async fn customer_body(api: &Api, viewer: &Caller, name: &str, uri: &Uri) -> Reply<Markup> {
     let (customer, Page { cursor, .. }) = (seek(api, name).await?, filled(uri)?);
     let (books, id) = (&api.books, &customer.id);
+    let waiting = Waiting::now(api).await?;
     let shown = match is_suspense(id) {
         true => None,
         false => Some(Shown::now(api, id).await?),
@@ -77,6 +79,7 @@ async fn customer_body(api: &Api, viewer: &Caller, name: &str, uri: &Uri) -> Rep
                 @if let Some(amount) = &line.on_hold { " Holds have reserved " (grouped(amount)) "." }
             }
         }
+        @if let Some(notice) = shown.as_ref().and_then(|it| waiting.on_controls(id, it.controls.blocked)) { (notice) }
         @for line in balances.iter().filter(|line| line.frozen) {
             p.verdict.bad { strong { "The issuer has frozen their " (line.asset) "." } " They can spend none of that until the issuer thaws it." }
         }

@@ -149,8 +149,9 @@ async fn refund(
         page: "customers",
         back: entry_path(&payment.entry),
         posted: &posted,
+        subject: summary(&payment),
     };
-    refund_form::carry_out(form, &caller, &payment, summary(&payment)).await
+    refund_form::carry_out(form, &caller, &payment).await
 }
 
 async fn receipt(

@@ -11,6 +11,7 @@ use maud::{Markup, html};
 use super::entry_pages::{entry_path, other_side, refund_cell, remarks, review_mark};
 use super::extract::{Caller, InPath, Page};
 use super::fields::{choice, days, field};
+use super::forms::waiting::Waiting;
 use super::forms::{Form, Posted, posting};
 use super::layout::{customer_link, filled, grouped, money, older, problem, show, table, time};
 use super::parameters::taking;
@@ -213,6 +214,7 @@ async fn requests(api: Shared, caller: Caller, uri: Uri) -> Reply {
         (choice("Status", "status", &["open", "paid", "cancelled", "expired"], filter.status))
         (days(filter.first_day, filter.last_day))
     };
+    let waiting = Waiting::now(&api).await?;
     let found = api
         .books
         .search_requests(&filter, list.cursor.as_deref(), ROWS)
@@ -224,7 +226,7 @@ async fn requests(api: Shared, caller: Caller, uri: Uri) -> Reply {
             td { (customer_link(&it.to)) }
             (text_cell(&it.reference))
             td { (time(it.expires_ms)) }
-            td { @if it.status == RequestToPayStatus::Open {
+            td.text { @if let Some(notice) = waiting.on_intent(IntentKind::Request, &it.id) { (notice) } @else if it.status == RequestToPayStatus::Open {
                 (list.action(format!("/office/payment-requests/{}/cancel", it.id), html! { button { "Cancel" } }))
             } }
         });
@@ -255,6 +257,7 @@ async fn holds(api: Shared, caller: Caller, uri: Uri) -> Reply {
         (choice("Status", "status", &["open", "captured", "voided", "expired"], filter.status))
         (days(filter.first_day, filter.last_day))
     };
+    let waiting = Waiting::now(&api).await?;
     let found = api
         .books
         .search_holds(&filter, list.cursor.as_deref(), ROWS)
@@ -267,7 +270,7 @@ async fn holds(api: Shared, caller: Caller, uri: Uri) -> Reply {
             td { (customer_link(&it.to)) }
             (text_cell(&it.reference))
             td { (time(it.expires_ms)) }
-            td { @if it.status == HoldStatus::Open {
+            td.text { @if let Some(notice) = waiting.on_intent(IntentKind::Hold, &it.id) { (notice) } @else if it.status == HoldStatus::Open {
                 (list.action(format!("/office/holds/{}/void", it.id), html! { button { "Void" } }))
             } }
         });
@@ -363,6 +366,7 @@ fn form<'a>(
         page: "merchants",
         back,
         posted,
+        subject: html! {},
     })
 }
 

@@ -11,6 +11,7 @@ use maud::{Markup, html};
 
 use super::extract::{Caller, InPath, Page};
 use super::fields::{choice, field};
+use super::forms::waiting;
 use super::forms::{Form, Posted, posting};
 use super::layout::{
     count, customer_link, filled, grouped, money, number, older, payment_link, problem, show,
@@ -86,6 +87,7 @@ async fn payout(api: Shared, caller: Caller, InPath(id): InPath<String>, uri: Ur
     use RowStatus::{Cancelled, Failed, Held, Paid, Pending, Waiting};
     caller.needs(Scope::Office)?;
     let (RowFilter { status }, Page { cursor, .. }) = (filled(&uri)?, filled(&uri)?);
+    let waiting = waiting::Waiting::now(&api).await?;
     let payout = api.payouts.get(&id, Duration::ZERO).await?;
     let found = api
         .payouts
@@ -101,6 +103,7 @@ async fn payout(api: Shared, caller: Caller, InPath(id): InPath<String>, uri: Ur
         (Cancelled, rows.cancelled),
     ];
     let body = html! {
+        (waiting.on_payout(&payout.id).unwrap_or_default())
         (card(&payout, &caller))
         nav aria-label="Rows" {
             a href=(payout.id) aria-current=[status.is_none().then_some("true")] { "all" }
@@ -212,6 +215,7 @@ async fn act(api: Shared, caller: Caller, InPath(id): InPath<String>, posted: Po
         page: "payouts",
         back: format!("/office/payouts/{id}"),
         posted: &posted,
+        subject: html! {},
     };
     let Err(error) = done else {
         return Ok(form.done());

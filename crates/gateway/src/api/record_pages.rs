@@ -153,10 +153,13 @@ async fn replay(
     api: Shared,
     caller: Caller,
     InQuery(request): InQuery<ReplayRequest>,
-    posted: Result<Posted, ApiError>,
+    posted: Result<Posted, Response>,
 ) -> Reply {
     caller.needs(Scope::Office)?;
-    let posted = posted?;
+    let posted = match posted {
+        Ok(posted) => posted,
+        Err(answer) => return Ok(answer),
+    };
     let [id, taken_ms, shown_ms] = ["webhook", "taken_ms", "shown_ms"].map(|it| posted.get(it));
     let time =
         |text: &str| (text.parse::<u64>()).map_err(|error| ErrorCode::BadRequest.because(error));

@@ -108,12 +108,10 @@ fn filled(payment: &IncomingPayment, amount: &str, reason: &str) -> Markup {
     }
 }
 
-/// If the form is shown again, it is under the payment's `summary`.
 pub async fn carry_out(
     form: Form<'_>,
     caller: &Caller,
     payment: &IncomingPayment,
-    summary: Markup,
 ) -> Reply<Response> {
     let (api, [id, _, amount, reason]) = (
         form.api,
@@ -122,7 +120,7 @@ pub async fn carry_out(
     if payment.id.as_deref() != Some(id) {
         return Err(ErrorCode::NotFound.because("that entry is of another payment; open it again"));
     }
-    let again = html! { (summary) (filled(payment, amount, reason)) };
+    let again = filled(payment, amount, reason);
     let (act, request) = match read(api, [id, amount, reason], &payment.entry.asset) {
         Ok(read) => read,
         Err(error) => return Ok(form.not_done(error, again).await),
@@ -136,21 +134,20 @@ pub async fn carry_out(
         (api.remittances).refund(&caller.token, posted.get("key"), id, &request, REPLY_TIME);
     Ok(match answer.await {
         Ok(refund) if refund.status == PaymentStatus::Expired => {
-            let body = html! {
+            let verdict = html! {
                 p.verdict.bad role="alert" { strong { "The refund has expired." } " No money moved, and you can make it again." }
-                (again)
             };
-            form.say(body, None).await
+            form.say(verdict, again).await
         }
         Ok(refund) if !is_repeat => Form {
             back: format!("/office/payments/{}", refund.id),
             ..form
         }
         .done(),
-        Ok(_) => act.show_repeat(&form).await?,
+        Ok(_) => act.show_repeat(&form, is_any(&payment.refundable)).await?,
         Err(error) => match (error.code, is_repeat) {
             (ErrorCode::KeyReused, _) | (ErrorCode::Held | ErrorCode::Declined, true) => {
-                act.show_repeat(&form).await?
+                act.show_repeat(&form, is_any(&payment.refundable)).await?
             }
             _ => form.not_done(error, again).await,
         },

@@ -105,8 +105,8 @@ impl Act {
         })
     }
 
-    /// Lists the like orders, and offers to make one more.
-    pub async fn show_repeat(&self, form: &Form<'_>) -> Reply<Response> {
+    /// Lists the like orders, and offers to make one more if there `is_room` for that.
+    pub async fn show_repeat(&self, form: &Form<'_>, is_room: bool) -> Reply<Response> {
         let Series {
             made,
             refused,
@@ -124,21 +124,27 @@ impl Act {
             ),
         };
         let another = form.posted.with("key", &next);
-        let body = html! {
-            @if made.is_empty() && refused.is_some() {
-                p.verdict role="status" { strong { "Nothing was ordered." } (self.refusal()) }
-                (another.button("Order it anew"))
-            } @else if made.is_empty() {
-                p.verdict role="status" { strong { "Nothing was ordered." } " A like order came first, and has ended unpaid." }
-                (another.button("Send it again"))
-            } @else {
-                p.verdict role="status" { strong { (known) } " Nothing more was ordered just now." }
-                ul { @for (_, story) in &made[made.len().saturating_sub(MOST_SHOWN)..] { li { (story) } } }
-                p { "Go on only if you mean to order another " (form.posted.get("amount")) ", on top of that." }
-                (another.button(button))
-            }
+        if made.is_empty() {
+            let (why, button) = match refused {
+                Some(_) => (self.refusal(), "Order it anew"),
+                None => (
+                    html! { " A like order came first, and has ended unpaid." },
+                    "Send it again",
+                ),
+            };
+            let verdict =
+                html! { p.verdict role="status" { strong { "Nothing was ordered." } (why) } };
+            return Ok(form.say(verdict, another.button(button)).await);
+        }
+        let verdict = html! {
+            p.verdict role="status" { strong { (known) } " Nothing more was ordered just now." }
+            ul { @for (_, story) in &made[made.len().saturating_sub(MOST_SHOWN)..] { li { (story) } } }
         };
-        Ok(form.say(body, None).await)
+        let offer = html! { @if is_room {
+            p { "Go on only if you mean to order another " (form.posted.get("amount")) ", on top of that." }
+            (another.button(button))
+        } };
+        Ok(form.say(verdict, offer).await)
     }
 
     fn refusal(&self) -> Markup {

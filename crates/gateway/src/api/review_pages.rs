@@ -15,6 +15,7 @@ use super::compliance::InState;
 use super::extract::{Caller, InPath, Page};
 use super::facts::{outline, party, sender_name};
 use super::fields::{read_bool, read_required};
+use super::forms::waiting::Waiting;
 use super::forms::{Form, Posted, posting};
 use super::layout::{customer_link, filled, grouped, payment_link, show, time};
 use super::parameters::taking;
@@ -41,12 +42,14 @@ pub fn routes() -> Router<Arc<Api>> {
 async fn reviews(api: Shared, caller: Caller, uri: Uri) -> Reply {
     caller.needs(Scope::Office)?;
     let (state, Page { cursor, .. }) = (filled::<InState>(&uri)?.state(), filled(&uri)?);
+    let waiting = Waiting::now(&api).await?;
     let found = api.books.reviews(state, cursor.as_deref(), ROWS).await?;
     let mut cards = Vec::new();
     for review in &found.reviews {
         cards.push(review_card(
             review,
             outcome(&api, review).await?,
+            waiting.on_review(&review.id),
             &caller,
             "",
         ));
@@ -117,7 +120,13 @@ async fn await_outcome(api: &Api, review: &Review) -> Reply<Option<Outcome>> {
 /// A field of the card that shows a refusal. From any other, Allow does not undo one that has come since.
 const REFUSAL_SEEN: &str = "refusal_seen";
 
-fn review_card(review: &Review, outcome: Option<Outcome>, viewer: &Caller, note: &str) -> Markup {
+fn review_card(
+    review: &Review,
+    outcome: Option<Outcome>,
+    waiting: Option<Markup>,
+    viewer: &Caller,
+    note: &str,
+) -> Markup {
     let (proposal, is_own) = (
         &review.proposal,
         review.token.as_deref() == Some(viewer.token.name.as_str()),
@@ -156,6 +165,7 @@ fn review_card(review: &Review, outcome: Option<Outcome>, viewer: &Caller, note:
                 Some(Outcome::Reserved) => p { "Its hold was placed." },
                 Some(Outcome::Unpaid(cause)) => p { strong.failed { "Nothing was paid: " } (cause) "." },
             }
+            (waiting.unwrap_or_default())
             details { summary { "All that is known of it" } (outline(&proposal.subject)) }
             @if may_allow && viewer.needs(Scope::Review).is_ok() {
                 div.fields { (posting(Some(format!("/office/reviews/{}", review.id)), html! {
@@ -186,6 +196,7 @@ async fn decide(api: Shared, caller: Caller, InPath(id): InPath<String>, posted:
         page: "reviews",
         back: "/office/reviews".into(),
         posted: &posted,
+        subject: html! {},
     };
     let decided = async {
         let decision = ReviewDecision {
@@ -196,10 +207,13 @@ async fn decide(api: Shared, caller: Caller, InPath(id): InPath<String>, posted:
             .decide_review_as_seen(&id, &caller.token, decision, has_seen_refusal)
             .await
     };
-    let card = |review: &Review, outcome| review_card(review, outcome, &caller, posted.get("note"));
+    let card =
+        |review: &Review, outcome| review_card(review, outcome, None, &caller, posted.get("note"));
     Ok(match decided.await {
         Ok(review) => match await_outcome(&api, &review).await {
-            Ok(unpaid @ Some(Outcome::Unpaid(_))) => form.say(card(&review, unpaid), None).await,
+            Ok(unpaid @ Some(Outcome::Unpaid(_))) => {
+                form.say(card(&review, unpaid), html! {}).await
+            }
             _ => form.done(),
         },
         Err(error) => {

@@ -10,10 +10,9 @@ use maud::{Markup, html};
 
 use super::extract::{Caller, InPath, Page};
 use super::fields::{choice, field, new_key, read_amount};
+use super::forms::waiting::Waiting;
 use super::forms::{Form, Posted, posting};
-use super::layout::{
-    customer_link, filled, grouped, money, number, older, show, table, time, words,
-};
+use super::layout::{customer_link, filled, grouped, number, older, show, table, time, words};
 use super::parameters::taking;
 use super::repeats::{Act, Keyed};
 use super::state::{Api, Shared};
@@ -44,16 +43,14 @@ pub fn routes() -> Router<Arc<Api>> {
 async fn treasury(api: Shared, caller: Caller, uri: Uri) -> Reply<Response> {
     caller.needs(Scope::Office)?;
     let (filter, page) = (filled::<TreasuryFilter>(&uri)?, filled::<Page>(&uri)?);
-    let in_flight = api.books.treasury_orders_in_flight().await?;
+    let waiting = Waiting::now(&api).await?;
     let found = (api.books).search_treasury_orders(&filter, page.cursor.as_deref(), ROWS);
     let (found, watched) = (found.await?, api.books.show_thresholds().await?);
     let may_act = caller.needs(Scope::Treasury).is_ok();
     let statuses = TreasuryStatus::EVENTS.map(|it| it.trim_start_matches("treasury_order."));
     let body = html! {
-        @for it in &in_flight { p.verdict role="status" {
-            "A " (words(it.kind)) " of " (money(&it.amount, &it.asset)) " with the bank reference " bdi { (it.bank_reference) }
-            " is not decided yet, and may still be placed."
-        } }
+        (waiting.new_treasury_orders())
+        (waiting.on_thresholds().unwrap_or_default())
         form {
             (field("Bank reference to find", "bank_reference", &filter.bank_reference))
             (choice("Status", "status", &statuses, filter.status))
@@ -70,7 +67,8 @@ async fn treasury(api: Shared, caller: Caller, uri: Uri) -> Reply<Response> {
                         (words(order.status))
                         @if let Some(code) = order.problem { " (" (words(code)) ")" }
                         @if let Some(note) = &order.issuer_note { ": " bdi { (note) } }
-                        @if may_act { (actions(&api, order)) }
+                        @if let Some(notice) = waiting.on_treasury_order(&order.id) { (notice) }
+                        @else if may_act { (actions(&api, order)) }
                     }
                 } }
             }))
@@ -164,6 +162,7 @@ fn form<'a>(api: &'a Api, caller: &Caller, posted: &'a Posted) -> Reply<Form<'a>
         page: "treasury",
         back: PATH.into(),
         posted,
+        subject: html! {},
     })
 }
 
@@ -187,7 +186,7 @@ async fn place(api: Shared, caller: Caller, posted: Posted) -> Reply<Response> {
     {
         Ok(_) if !is_repeat => Ok(form.done()),
         Err(error) if error.code != ErrorCode::KeyReused => Ok(form.not_done(error, again).await),
-        _ => act.show_repeat(&form).await,
+        _ => act.show_repeat(&form, true).await,
     }
 }
 

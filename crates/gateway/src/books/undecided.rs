@@ -1,4 +1,4 @@
-//! Orders that have no answer yet and may still pay. Staff must see those, or they order them again.
+//! Orders and decisions that no ledger has recorded yet, and that may still take effect. Staff must see those, or they make them again.
 
 use trellis_books::Flight;
 use trellis_books::records::{self, Destination, Order, Purpose, Record};
@@ -6,8 +6,9 @@ use trellis_books::rows::Incoming;
 
 use super::Books;
 use super::tables::decode;
+use crate::database::Result;
 use crate::error::Reply;
-use crate::model::{Review, TreasuryOrder, incoming_id};
+use crate::model::{Review, incoming_id};
 
 impl Books {
     /// The amounts of the refunds of the incoming payment `id` that are on their way to the ledger.
@@ -50,47 +51,37 @@ impl Books {
         Ok(shown)
     }
 
-    /// The new orders of this firm that are on their way to the ledger.
-    pub async fn treasury_orders_in_flight(&self) -> Reply<Vec<TreasuryOrder>> {
-        let records = self.records_in_flight().await?;
-        let placed = records.iter().filter_map(|record| match record {
-            Record::Treasury(it) if it.version == 0 && it.key.is_some() => {
-                Some(self.show_treasury_order(it))
-            }
-            _ => None,
-        });
-        Ok(placed.collect())
-    }
-
-    /// The refunds and treasury orders that any gateway on this database has sent, and that the books do not have yet.
-    async fn records_in_flight(&self) -> Reply<Vec<Record>> {
+    /// What any gateway on this database has sent, and the books do not have yet.
+    pub async fn records_in_flight(&self) -> Reply<Vec<Record>> {
         let sql = "SELECT body FROM flights WHERE ended IS NULL";
         let mut session = self.database.turn().await?;
         let bodies: Vec<(String,)> = session.query(sql, vec![]).await?;
         session.commit().await?;
-        let (seeds, mut records) = (self.seeds().all(), Vec::new());
-        for (body,) in bodies {
-            let flight: Flight = decode(&body)?;
-            records.extend(
-                seeds
-                    .iter()
-                    .find_map(|it| flight.records(&it.account().view))
-                    .into_iter()
-                    .flatten(),
-            );
-        }
-        let unanswered = self.look(move |rows| {
-            let tables = &mut rows.tables;
-            let is_open = |record: &&Record| match record {
-                Record::Deal(deal) => (deal.order.as_ref()).is_some_and(|it| {
-                    refunded_by(it).is_some() && tables.answers.get(&it.key.id).is_none()
-                }),
-                Record::Treasury(it) => tables.treasury_orders.get(&it.id).is_none(),
-                _ => false,
-            };
-            Vec::from_iter(records.iter().filter(is_open).cloned())
-        });
-        unanswered.await
+        let flights = Result::<Vec<Flight>>::from_iter(bodies.iter().map(|(body,)| decode(body)))?;
+        // A row is ended only at the next turn after its ledger.
+        let account = self.look(|rows| rows.head.account.clone()).await?;
+        let is_open = |flight: &&Flight| {
+            !account
+                .as_ref()
+                .is_some_and(|it| it.has_accepted(&flight.id))
+        };
+        let seeds = self.seeds().all();
+        let open = |flight: &Flight| {
+            seeds
+                .iter()
+                .find_map(|it| flight.records(&it.account().view))
+        };
+        Ok(flights
+            .iter()
+            .filter(is_open)
+            .filter_map(open)
+            .flatten()
+            .collect())
+    }
+
+    /// Whether it is a verdict on the review that the API knows by `id`.
+    pub fn is_verdict_on(&self, verdict: &records::Verdict, id: &str) -> bool {
+        self.review_ids.id_of(verdict.review.as_str()) == id
     }
 }
 
