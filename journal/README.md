@@ -23,6 +23,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [meridian-with-room](meridian-with-room.md) | No decision: at full size the node is slower than `5c0b2fb9` only when it is short of processors |
 | [full-size-on-one-machine](full-size-on-one-machine.md) | No decision: with 30 million wallets on 32 cores, waits are shorter than 0.2.0's, but a flood still misses 5 s in two runs of three |
 | [earlier-scaling](earlier-scaling.md) | No decision: what a validator paid in networks of 14 to 1,000, before the certified ballots |
+| [where-the-time-goes](where-the-time-goes.md) | No decision: the table of an independent run of `c65f484a` at full size |
 
 ## Agreement
 
@@ -60,6 +61,9 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [acknowledged-batches](acknowledged-batches.md) | A leader lists only what a quorum has acknowledged, so no lane needs blame. |
 | [early-listing](early-listing.md) | A leader lists a punctual firm's newest batches before they are acknowledged, which wins back 160 ms |
 | [admission-by-the-window](admission-by-the-window.md) | The lane's window and a backlog for retries take the place of the admission controller and slow start |
+| [one-copy-of-an-append](one-copy-of-an-append.md) | A second node watches an append, and gets a copy only if the first is late |
+| [little-work-for-a-proven-liar](little-work-for-a-proven-liar.md) | For 30 s after a node has contradicted itself, relay nothing to it and ration its requests |
+| [pausing-after-a-refusal](pausing-after-a-refusal.md) | Clients pause for 100 ms after a refusal. A bound on what a node admits lost, so the backlog stays |
 
 ## Payments and wallets
 
@@ -163,6 +167,13 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [the-keys-of-forms](the-keys-of-forms.md) | A form's idempotency key follows from what it orders |
 | [numbering-a-file-after-its-edit](numbering-a-file-after-its-edit.md) | Only the newest `gateway.toml` decides the policy |
 | [tools-check-before-they-destroy](tools-check-before-they-destroy.md) | The upgrade and `rebuild` check before they change anything |
+| [the-gateways-door](the-gateways-door.md) | Count orders by whom they wait for, and admit what was lately finished, within a horizon that the gateway's own waits shrink |
+| [one-owner-and-a-private-log](one-owner-and-a-private-log.md) | One thread owns the books, and all that it asks of the database goes in one kind of statement |
+| [where-the-folder-keeps-its-keys](where-the-folder-keeps-its-keys.md) | In a flat file that is overwritten in place. SQLite was three times slower |
+| [refusals-in-one-ledger](refusals-in-one-ledger.md) | Posting judges a refusal for lack of money at the end of its own ledger |
+| [compact-records](compact-records.md) | An order takes 114 bytes of records in place of 401, with no numbering of customers and no new ids |
+| [guard-against-freezes](guard-against-freezes.md) | From protocol 4 on, an append can say "unless this asset has had a freeze since this time" |
+| [what-the-rules-cost](what-the-rules-cost.md) | No decision: about 18 µs a deal in place of 23, and what stands in the way |
 
 ## Testing and documents
 
@@ -178,7 +189,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Trace each flaky test to its cause before changing it. This is the list |
 | [scenarios-that-held-for-one-seed](scenarios-that-held-for-one-seed.md) | Trace each scenario that fails with another random stream, and mend the node or the staging, never the seed |
 | [fault-tests-changed](fault-tests-changed.md) | A fault test may be replaced only by one as strict, and someone else must check that. This is the list |
-| [time-of-the-tests](time-of-the-tests.md) | Run the tests that wait for real processes side by side, and those that compute alone |
+| [time-of-the-tests](time-of-the-tests.md) | Run all tests from one queue, each job in namespaces of its own, and reserve cores for those that are timed |
 | [the-book](the-book.md) | Make the documents a book whose links, diagrams and tutorial are checked by tests |
 | [oracles-for-accounts](oracles-for-accounts.md) | The simulator and the lab share a plain model of accounts and an audit of their promises, tried on 20 planted bugs |
 | [reading-the-gate](reading-the-gate.md) | No decision: what an independent reading of the gate tried, what held, and what the simulator's disk leaves out |
@@ -198,6 +209,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [seeds-at-303143b2](seeds-at-303143b2.md) | No decision: more fresh seeds, and the one that failed |
 | [seeds-and-the-lab-at-b1076c98](seeds-and-the-lab-at-b1076c98.md) | No decision: fresh seeds of the simulator, and why the lab's tests fail on an overloaded machine |
 | [what-the-mends-cost](what-the-mends-cost.md) | Keep the checks on a payment's path, which take the p99 within a firm from 1.1 to 2.1 s |
+| [full-links-on-one-machine](full-links-on-one-machine.md) | Cap links in the lab. The collapse shows on one machine, and the way out fills first |
 
 ## Bugs
 
@@ -735,7 +747,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1344](bug-1344-one-liar-called-a-paid-key-expired.md) | One liar made a restored journal call a paid key expired |
 | [1345](bug-1345-a-signer-saw-an-asset-that-was-given-up.md) | `sign` and `verify` named an asset that was given up |
 | [1346](bug-1346-one-lie-at-a-resume-hid-the-history.md) | One lie at a `resume` hid the history from then on |
-| [1347](bug-1347-a-cursor-from-lost-ledgers-hides-payments.md) | A cursor from a ledger that was given up hides incoming payments |
+| [1347](bug-1347-a-cursor-from-lost-ledgers-hides-payments.md) | A cursor from a ledger that was given up hides incoming payments (partly open) |
 | [1348](bug-1348-a-return-to-the-halted-map.md) | A return to the halted map confuses both wallets |
 | [1349](bug-1349-a-restart-turns-a-confirmation-into-an-error.md) | A restart turns an old confirmation into an error |
 | [1350](bug-1350-a-void-notice-is-objected-to-again.md) | A void notice is objected to again and again (open) |
@@ -770,7 +782,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1540](bug-1540-a-quote-lost-a-requests-reference.md) | A payment with a quote lacked its request's reference |
 | [1541](bug-1541-a-desk-that-paid-was-passed-over.md) | A desk that had paid was passed over |
 | [1542](bug-1542-a-revoked-token-keeps-a-funding-paying.md) | A cancelled funding stays `paying` once its token is revoked (open) |
-| [1543](bug-1543-a-currency-hid-a-split-amount.md) | A currency or a sign hid an amount that a comma had split (partly open) |
+| [1543](bug-1543-a-currency-hid-a-split-amount.md) | A currency or a sign hid an amount that a comma had split |
 | [1560](bug-1560-the-sdk-asked-a-left-out-node-for-ever.md) | The SDK asked a node that a restart had left out for ever |
 | [1590](bug-1590-a-paused-node-hid-its-hung-disk.md) | A node that was paused hid its hung disk |
 | [1591](bug-1591-a-payment-stays-pending-behind-cut-links.md) | A payment stays pending behind cut links |
@@ -779,7 +791,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1622](bug-1622-an-old-restart-locked-a-new-wallet.md) | An old restart locked a new wallet |
 | [1623](bug-1623-hopeless-receipts-hold-up-others.md) | Receipts that nobody can seal hold up other old receipts (open) |
 | [1640](bug-1640-a-new-schema-began-second-books.md) | A new schema made the gateway begin second books |
-| [1641](bug-1641-a-plain-note-is-taken-for-an-amount.md) | A payout's file is refused for a plain note before an amount (open) |
+| [1641](bug-1641-a-plain-note-is-taken-for-an-amount.md) | A payout's file is refused for a plain note before an amount |
 | [1642](bug-1642-two-requests-at-once-mislead-an-erasure.md) | After two requests at once, an erasure wipes another customer's entries (open) |
 | [1643](bug-1643-a-silent-node-stops-a-sweep.md) | On nodes that forget, a sweep fails while one listed node is down (open) |
 | [1644](bug-1644-tables-without-comments-are-called-foreign.md) | The books' own tables are called foreign once their comments are gone |
@@ -807,6 +819,15 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1764](bug-1764-a-passing-membership-lost-the-new-tables.md) | A user who joined the owning role only to upgrade lost the new tables |
 | [1781](bug-1781-a-new-name-settled-a-contested-number.md) | A new name settled a contested number |
 | [1782](bug-1782-a-starved-copy-cannot-quote.md) | A desk's copy beside a busy gateway cannot quote (open) |
+| [1810](bug-1810-a-credit-was-held-for-details-that-had-come.md) | A credit was held for lost details that had just come back |
+| [1811](bug-1811-a-double-click-or-a-reload-acted-twice.md) | A double click or a reload in the back office did a second thing |
+| [1812](bug-1812-an-import-took-what-a-spreadsheet-made-up.md) | An import took what a spreadsheet had made up |
+| [1813](bug-1813-three-false-answers.md) | Three false answers of the API (partly open) |
+| [1814](bug-1814-stalled-uploads-held-up-payouts.md) | Two stalled uploads held up all payouts |
+| [1815](bug-1815-an-importer-showed-ids-for-references.md) | An importer labelled a statement's lines with ids |
+| [1830](bug-1830-names-cost-nothing.md) | Names cost nothing, and honest traffic ran out of them (partly open) |
+| [1831](bug-1831-the-gateway-trusted-servers-that-psql-did-not.md) | The gateway trusted servers that psql did not. With 1832, certificates of version 1 |
+| [1833](bug-1833-a-stuck-log-stopped-the-gateway.md) | A stuck log stopped the gateway |
 
 ## Superseded
 
