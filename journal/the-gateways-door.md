@@ -42,8 +42,21 @@ so **these single runs show the shape, and not the share of the capacity.** The 
 The steady load was near the capacity in these runs, so some new orders were refused after the burst too, and their p99 stayed at 9 to 20 s.
 In the model of `door/tests.rs`, with a steady load of 80%, every new order is prompt from 3 s after.
 
+### Reads
+
+500 payments a second, beside 10 s of reads, with two cores for the gateway and PostgreSQL. One run each.
+
+| | Payments' p99 | Reads answered a second |
+| --- | --- | --- |
+| `c65f484a`, 4,000 history pages a second | 9.1 s, and still 8.5 s after | 1,050 to 1,700, after 5 to 15 s |
+| The door | 0.29 s | 340 to 400, after 0.5 s |
+| The door, 8,000 balances a second | 0.32 s | All |
+
+At first all reads shared 32 places, and took one before they had waited for a node to vouch for the books. That would have capped balances at a few hundred a second too.
+
 ## What is left
 
+- A page of history holds its place for about 90 ms, probably while the database catches up with the books. So 32 places give under 400 pages a second, even where the machine could do more.
 - A database whose disk turns slow counts as an overload for 5 s, until its quickest recent batch is slow too.
 - A quote hides its desk, so its remittance counts under the default desk's bulkhead unless the request names one.
 - A remittance whose client hangs up goes on, but gives its place back.

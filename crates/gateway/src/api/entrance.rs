@@ -1,4 +1,4 @@
-//! Which requests pass the [door](crate::door), and as what. What staff and operators do never waits there.
+//! Which orders pass the [door](crate::door), and as what. Reads pass it with their token. What staff and operators do never waits there.
 
 use axum::body::{Body, to_bytes};
 use axum::extract::Request;
@@ -32,12 +32,8 @@ pub fn kind_of(api: &Api, it: RemittanceRequest) -> Kind {
 pub async fn admit(api: &Api, request: Request) -> Reply<(Request, Option<Pass>)> {
     let (parts, body) = request.into_parts();
     let key = (parts.headers.get("idempotency-key")).and_then(|it| it.to_str().ok());
-    let (is_read, is_order) = (is_read(&parts), key.is_some() && is_order(&parts));
-    if !(is_read || is_order) || token_of(&parts, api).is_none() {
+    if key.is_none() || !is_order(&parts) || token_of(&parts, api).is_none() {
         return Ok((Request::from_parts(parts, body), None));
-    } else if is_read {
-        let pass = api.door.enter(Kind::Read, None).await?;
-        return Ok((Request::from_parts(parts, body), Some(pass)));
     }
     let body = read_body(body).await?;
     let held_bytes = REQUEST_BYTES + body.len();
@@ -66,18 +62,4 @@ fn is_order(parts: &Parts) -> bool {
         "/v1/holds",
     ];
     parts.method == Method::POST && paths.contains(&parts.uri.path())
-}
-
-/// Those that customers cause. One that asks how an order stands may wait for a ledger, and is part of an order under way.
-fn is_read(parts: &Parts) -> bool {
-    let path = parts.uri.path();
-    let lists = [
-        "/v1/payments",
-        "/v1/payment-requests",
-        "/v1/holds",
-        "/v1/incoming",
-    ];
-    let of_customer = path.starts_with("/v1/customers/")
-        && (path.ends_with("/balances") || path.ends_with("/history"));
-    parts.method == Method::GET && (of_customer || lists.contains(&path))
 }

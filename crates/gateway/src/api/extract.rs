@@ -15,6 +15,7 @@ use trellis_books::Credential;
 
 use super::state::Api;
 use crate::config::{Scope, Token};
+use crate::door::{Kind, Pass};
 use crate::error::{ApiError, ErrorCode};
 
 const DEFAULT_PAGE: u32 = 100;
@@ -24,6 +25,8 @@ const MAX_PAGE: u32 = 1_000;
 pub struct Caller {
     pub token: Credential,
     scopes: Vec<Scope>,
+    /// A read takes its place only once a node has vouched for the books, since that wait costs nothing.
+    _pass: Option<Pass>,
 }
 
 impl Caller {
@@ -65,7 +68,30 @@ impl FromRequestParts<Arc<Api>> for Caller {
         Ok(Caller {
             token: api.policy.credential(&known).ok_or_else(unknown)?,
             scopes: known.scopes,
+            _pass: match kind_of_read(parts) {
+                Some(kind) => Some(api.door.enter(kind, None).await?),
+                None => None,
+            },
         })
+    }
+}
+
+/// Only those that customers cause pass the door. One that asks how an order stands is part of an order under way.
+fn kind_of_read(parts: &Parts) -> Option<Kind> {
+    let path = Some(parts.uri.path()).filter(|_| parts.method == Method::GET)?;
+    let lists = [
+        "/v1/payments",
+        "/v1/payment-requests",
+        "/v1/holds",
+        "/v1/incoming",
+    ];
+    match path
+        .strip_prefix("/v1/customers/")
+        .and_then(|it| it.split_once('/'))
+    {
+        Some((_, "balances")) => Some(Kind::Balances),
+        Some((_, "history")) => Some(Kind::Read),
+        _ => lists.contains(&path).then_some(Kind::Read),
     }
 }
 

@@ -33,7 +33,15 @@ pub enum Kind {
         /// For an exchange.
         desk: Option<String>,
     },
+    /// A page of history or of a list, which takes a connection to the database.
     Read,
+    Balances,
+}
+
+impl Kind {
+    pub(super) fn is_read(&self) -> bool {
+        matches!(self, Kind::Read | Kind::Balances)
+    }
 }
 
 pub(super) struct Bulkhead<T> {

@@ -38,7 +38,7 @@ impl DoorMetrics {
         let kind = match kind {
             Kind::Payment => "payment",
             Kind::Remittance { .. } => "remittance",
-            Kind::Read => "read",
+            Kind::Read | Kind::Balances => "read",
         };
         let verdict = match verdict {
             Verdict::Enter { .. } => "admitted",

@@ -138,9 +138,9 @@ impl Door {
         match verdict {
             Verdict::Enter { at_ms } => Ok(Pass {
                 door: Some(self.clone()),
+                has_ended: kind.is_read(),
                 kind,
                 entered_ms: at_ms,
-                has_ended: false,
             }),
             Verdict::Refuse {
                 culprit,

@@ -32,7 +32,10 @@ pub const REMITTANCES_AT_ONCE: usize = 12_288;
 const MOST_WAITING: usize = 32_768;
 /// More would only queue for the database's connections, ahead of the orders that need those.
 const READS_AT_ONCE: usize = 32;
-const READS_IN_AN_OVERLOAD: usize = 4;
+/// These share their statements.
+const BALANCES_AT_ONCE: usize = 1_024;
+/// Both are divided by this while orders are refused.
+const READS_SQUEEZE: usize = 8;
 /// For this long after work has waited in the gateway, refusals are put down to it.
 const BLAME_MS: u64 = 3_000;
 
@@ -200,9 +203,13 @@ impl<T> Rule<T> {
 
     fn has_room(&self, now_ms: u64, kind: &Kind, is_repeat: bool) -> bool {
         let bulkhead = &self.bulkheads[kind];
+        let squeeze = match now_ms < self.shedding_until_ms {
+            true => READS_SQUEEZE,
+            false => 1,
+        };
         let places = match kind {
-            Kind::Read if now_ms < self.shedding_until_ms => READS_IN_AN_OVERLOAD,
-            Kind::Read => READS_AT_ONCE,
+            Kind::Read => READS_AT_ONCE / squeeze,
+            Kind::Balances => BALANCES_AT_ONCE / squeeze,
             Kind::Remittance { .. } if bulkhead.inside >= REMITTANCES_AT_ONCE => 0,
             _ => {
                 let left = self.reserve().saturating_sub(self.reserve_taken);
@@ -244,7 +251,7 @@ impl<T> Rule<T> {
     fn refuse(&mut self, now_ms: u64, kind: &Kind, key: Option<u64>) -> Verdict {
         let is_strained = now_ms < self.strained_until_ms;
         let culprit = match kind {
-            Kind::Read => Culprit::Gateway,
+            Kind::Read | Kind::Balances => Culprit::Gateway,
             _ if is_strained => {
                 self.shedding_until_ms = now_ms + 1_000;
                 Culprit::Gateway
