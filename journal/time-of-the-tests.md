@@ -45,7 +45,7 @@ Each of the 149 files in `tests/` has a job. The outside check's four trials of 
 | Timed jobs share 8 cores, and a heavy one has them alone | The review proposed 4 each. But `faults_and_restores` took 477 CPU seconds in 183 s even when starved. On 7 cores with two other files and compilers, it confirmed 935 of 1,066 remittances, and needs 960 |
 | Networks wait for the store's long test | It writes 5 GB, and takes 293 CPU seconds on one core. So it starts as soon as its own binary is built |
 
-The first table of times was taken on a machine with a load of 80 to 190, and lacks most of the lab's tests and the trials. The simulator's scenarios were stopped at 25 CPU seconds, and the figures of those with threads are derived from their CPU time. It serves to order them.
+The first table of times was taken on a machine with a load of 80 to 190, and lacks most of the lab's tests. The simulator's scenarios were stopped at 25 CPU seconds, and the figures of those with threads are derived from their CPU time. It serves to order them.
 
 ## Options that lost
 
