@@ -1,5 +1,7 @@
 //! What a gateway tells Prometheus. Every name begins with `trellis_gateway_`.
 
+use std::time::{Duration, Instant};
+
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -8,8 +10,27 @@ use prometheus_client::registry::{Metric, Registry};
 
 use crate::door::DoorMetrics;
 
+/// A part of an order's way. The names say what is waited for, and not which code does it.
+#[derive(Clone, Copy)]
+pub enum Stage {
+    /// For each request, from when it is asked until the rows that deciding needs are in memory.
+    Read,
+    /// For each request, from then until its append leaves.
+    Decide,
+    /// For each request, from then until that append has been proven and posted.
+    Ledger,
+    /// For each offer, until the partner has answered it.
+    Offer,
+    /// For each call, until the back end has answered it.
+    Webhook,
+}
+
+/// By [`Stage`].
+const STAGES: [&str; 5] = ["read", "decide", "ledger", "offer", "webhook"];
+
 pub struct Metrics {
     registry: Registry,
+    stage_seconds: [Histogram; STAGES.len()],
     /// By HTTP status.
     pub replies: Family<[(&'static str, u16); 1], Counter>,
     pub door: DoorMetrics,
@@ -55,7 +76,10 @@ impl Metrics {
             "Transactions that save posted ledgers",
             saves,
         );
+        let stages = Family::<[(&str, &str); 1], _>::new_with_constructor(seconds as fn() -> _);
+        let stages = add(all, "stage_seconds", "The parts of an order's way", stages);
         Metrics {
+            stage_seconds: STAGES.map(|name| stages.get_or_create_owned(&[("stage", name)])),
             replies: add(
                 all,
                 "replies",
@@ -175,6 +199,17 @@ impl Metrics {
             ),
             registry,
         }
+    }
+
+    pub fn observe(&self, stage: Stage, took: Duration) {
+        self.stage_seconds[stage as usize].observe(took.as_secs_f64());
+    }
+
+    pub async fn time<T>(&self, stage: Stage, work: impl Future<Output = T>) -> T {
+        let began = Instant::now();
+        let outcome = work.await;
+        self.observe(stage, began.elapsed());
+        outcome
     }
 
     pub fn encode(&self) -> String {

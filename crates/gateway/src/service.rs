@@ -301,6 +301,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         intake.clone(),
         policy.clone(),
         counterparts,
+        metrics.clone(),
     );
     let treasury = Arc::new(Treasury {
         customers: (config.remittances.iter())

@@ -9,8 +9,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use trellis_books::{Books as Rows, Tables};
 use trellis_ledger::Hash;
 
-use super::job::Job;
+use super::job::{Job, end_stage};
 use crate::books::{Books, Phones};
+use crate::metrics::{Metrics, Stage};
 
 const MOST_AT_ONCE: usize = 4_096;
 /// After this the writer gets them anyway, and tells their askers if the database has failed.
@@ -21,6 +22,7 @@ const TRANSFERS_GAP: Duration = Duration::from_millis(100);
 
 pub async fn ahead_of_deciding(
     books: Arc<Books>,
+    metrics: Arc<Metrics>,
     mut arrivals: UnboundedReceiver<Job>,
     writer: UnboundedSender<Job>,
 ) -> Infallible {
@@ -31,6 +33,7 @@ pub async fn ahead_of_deciding(
             job.0.request.foresee(&network, tables)
         })
         .await;
+        end_stage(&mut jobs, Stage::Read, &metrics);
         jobs.drain(..).for_each(|job| _ = writer.send(job));
         if count > 1 {
             sleep_until(began + REQUESTS_GAP).await;

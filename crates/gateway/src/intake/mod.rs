@@ -66,7 +66,12 @@ impl Intake {
             starved_at: Arc::default(),
         };
         let (fetched, for_writer) = mpsc::unbounded_channel();
-        tasks.spawn(fetching::ahead_of_deciding(books.clone(), queue, fetched));
+        tasks.spawn(fetching::ahead_of_deciding(
+            books.clone(),
+            metrics.clone(),
+            queue,
+            fetched,
+        ));
         let (initiated, transfers) = mpsc::unbounded_channel();
         tasks.spawn(fetching::ahead_of_posting(books.clone(), transfers));
         let (dispatcher, news) = mpsc::unbounded_channel();
@@ -172,6 +177,7 @@ impl Intake {
                 transfers,
                 has_left: has_left.clone(),
                 _place,
+                stage_began: Instant::now(),
             },
         ));
         let outcome = async {

@@ -14,13 +14,13 @@ use trellis_books::{Asked, Books as Rows, Decision, Flight, Request, Writer};
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::{Act, Transfer};
 
-use super::job::{Job, Outcome};
+use super::job::{Job, Outcome, end_stage};
 use super::queue::Queue;
 use crate::books::{Books, Phones};
 use crate::clock::now_ms;
 use crate::database::{DatabaseError, Needed, Result};
 use crate::error::ApiError;
-use crate::metrics::Metrics;
+use crate::metrics::{Metrics, Stage};
 use crate::submitter::appends::News;
 
 /// About as many payments as fill an append.
@@ -294,10 +294,11 @@ impl Writing {
             self.sent.insert(*id, jobs);
         }
         let has_moved = self.parked_at.replace(head.last) != Some(head.last) || !over.is_empty();
-        for (id, jobs) in over {
+        for (id, mut jobs) in over {
             let was_accepted = head.account.as_ref().is_some_and(|it| it.has_accepted(&id));
             let _ = self.dispatcher.send(News::Ended { id, was_accepted });
             if was_accepted {
+                end_stage(&mut jobs, Stage::Ledger, &self.metrics);
                 (self.losses, self.least_ledger) = (0, self.least_ledger.max(head.last.sequence));
                 self.ended
                     .extend(jobs.into_iter().map(|job| (job, Ok(Decision::Done))));
@@ -352,7 +353,8 @@ impl Writing {
         Ok(())
     }
 
-    fn launch(&mut self, flight: Flight, jobs: Vec<Job>) {
+    fn launch(&mut self, flight: Flight, mut jobs: Vec<Job>) {
+        end_stage(&mut jobs, Stage::Decide, &self.metrics);
         self.metrics.payments_signed.inc_by(
             jobs.iter()
                 .filter(|(it, _)| matches!(it.request, Request::Order(_)))
@@ -390,6 +392,7 @@ impl Writing {
         let head = self.books.working.head();
         for (id, jobs) in &mut self.sent {
             if head.account.as_ref().is_some_and(|it| it.has_accepted(id)) {
+                end_stage(jobs, Stage::Ledger, &self.metrics);
                 self.ended
                     .extend(jobs.drain(..).map(|job| (job, Ok(Decision::Done))));
                 self.least_ledger = self.least_ledger.max(head.last.sequence);

@@ -27,6 +27,7 @@ use crate::books::{Books, Described};
 use crate::config;
 use crate::error::{ErrorCode, Reply};
 use crate::intake::Intake;
+use crate::metrics::Metrics;
 use crate::orders::Orders;
 use crate::partner_api::{Desk, Payees};
 use crate::partners::{AccountTag, Partners};
@@ -40,6 +41,7 @@ pub struct Remittances {
     counterparts: Option<Counterparts>,
     account: AccountTag,
     described: Described,
+    metrics: Arc<Metrics>,
 }
 
 /// Who plays the other parts of a remittance: partners, or the firm itself.
@@ -84,6 +86,7 @@ impl Remittances {
         intake: Intake,
         policy: InForce,
         counterparts: Option<Counterparts>,
+        metrics: Arc<Metrics>,
     ) -> Arc<Remittances> {
         Arc::new(Remittances {
             books: books.clone(),
@@ -93,6 +96,7 @@ impl Remittances {
             counterparts,
             account: AccountTag::own(books),
             described: Described::new(books),
+            metrics,
         })
     }
 

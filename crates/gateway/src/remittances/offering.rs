@@ -21,6 +21,7 @@ use crate::error::{ApiError, ErrorCode, Reply};
 use crate::http::REPLY_TIME;
 use crate::intake::{grounds, undecided};
 use crate::ivms101::Person;
+use crate::metrics::Stage;
 use crate::model::Particulars;
 use crate::orders::Ordering;
 use crate::partners::{Acceptance, Announcement, DeskQuote, Offer, Path, unavailable};
@@ -330,7 +331,8 @@ impl Remittances {
                 announcement: (firm == plan.firm).then(|| plan.announcement.clone()),
             };
             let partners = &self.counterparts(firm).map_err(Objection::Other)?.partners;
-            let answer = plan.conduct.watch(firm, partners.offer(firm, offer)).await;
+            let answer = plan.conduct.watch(firm, partners.offer(firm, offer));
+            let answer = self.metrics.time(Stage::Offer, answer).await;
             if answer.is_ok() {
                 let _ = first_answered.set(());
             }

@@ -21,7 +21,7 @@ use crate::books::{Body, Books, Fate, Happenings, Leased, Run};
 use crate::clock::{millis, now_ms, timestamp};
 use crate::config::MAX_BATCH_SIZE;
 use crate::database;
-use crate::metrics::Metrics;
+use crate::metrics::{Metrics, Stage};
 
 const CALLS_IN_A_ROUND: usize = 2_048;
 const EVENTS_IN_A_ROUND: usize = 16_384;
@@ -228,7 +228,8 @@ impl Courier {
             Some(_) => batch(&letters),
             None => (letters[0].id.clone(), std::mem::take(&mut letters[0].text)),
         };
-        let Err(failure) = webhooks.post(&webhooks.url, &id, body).await else {
+        let call = webhooks.post(&webhooks.url, &id, body);
+        let Err(failure) = self.metrics.time(Stage::Webhook, call).await else {
             self.metrics.webhooks_taken.inc_by(count as u64);
             return letters.iter().map(|it| (it.place, Fate::Taken)).collect();
         };

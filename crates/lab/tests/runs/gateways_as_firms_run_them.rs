@@ -29,6 +29,13 @@ fn gateways_audit_and_screen_a_freezable_asset_over_tls_and_far_from_their_datab
     let orders: u64 = rows.iter().map(|it| it["due"].as_u64().unwrap()).sum();
     assert!(gateways["screenings"].as_u64().unwrap() > orders);
     assert!(gateways["history_reads"].as_u64().unwrap() > orders / 4);
+    let stages = &report_in(out.path())["profile"][0]["gateways"]["m01"]["stages"];
+    for stage in ["read", "decide", "ledger", "offer", "webhook", "posting"] {
+        assert!(
+            stages[stage]["mean_s"].as_f64() > Some(0.0),
+            "{stage} in {stages}"
+        );
+    }
 
     let prepared = fs::read(out.path().join("trellis-lab-data/prepared")).unwrap();
     let (_, genesis): (trellis_ledger::Hash, trellis_ledger::Genesis) =
