@@ -15,13 +15,17 @@ BEGIN
     IF folded IS NULL OR newest - folded < GREATEST({least_versions}, balances / 8) THEN
         RETURN;
     END IF;
-    WITH taken AS (DELETE FROM filled_balance_versions WHERE version <= newest RETURNING *),
-    latest AS (SELECT DISTINCT ON (customer, asset) * FROM taken ORDER BY customer, asset, version DESC),
-    updated AS (
-        UPDATE filled_balances AS kept SET amount = latest.amount, held = latest.held FROM latest
+    -- Without statistics of these, the planner hashes the balances instead, and then writes their pages in random order.
+    CREATE TEMPORARY TABLE latest ON COMMIT DROP AS
+        SELECT DISTINCT ON (customer, asset) customer, asset, amount, held FROM filled_balance_versions
+        WHERE version <= newest ORDER BY customer, asset, version DESC;
+    ANALYZE pg_temp.latest;
+    DELETE FROM filled_balance_versions WHERE version <= newest;
+    WITH updated AS (
+        UPDATE filled_balances AS kept SET amount = latest.amount, held = latest.held FROM pg_temp.latest
         WHERE (kept.customer, kept.asset) = (latest.customer, latest.asset) RETURNING kept.customer, kept.asset
     )
-    INSERT INTO filled_balances SELECT asset, customer, amount, held FROM latest
+    INSERT INTO filled_balances SELECT asset, customer, amount, held FROM pg_temp.latest
     WHERE NOT EXISTS (SELECT FROM updated WHERE (updated.customer, updated.asset) = (latest.customer, latest.asset));
     UPDATE filled_fold SET version = newest;
     SET LOCAL trellis.has_folded = true;

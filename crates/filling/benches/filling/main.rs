@@ -105,7 +105,7 @@ async fn fill(filler: &Filler, mut traffic: Traffic, deals: u64) {
         }
         took.as_secs_f64() * 1e6 / deals as f64
     });
-    let (mut times, mut folds, ended) = (Vec::new(), 0, std::cell::Cell::new(None));
+    let (mut times, mut folds, ended) = (Vec::new(), Vec::new(), std::cell::Cell::new(None));
     let writing = async {
         while let Some(fill) = fills.recv().await {
             let began = Instant::now();
@@ -115,15 +115,21 @@ async fn fill(filler: &Filler, mut traffic: Traffic, deals: u64) {
         ended.set(Some(began.elapsed()));
     };
     let folding = async {
-        while ended.get().is_none() {
-            folds += u32::from(filler.fold_balances().await.unwrap());
+        loop {
+            let (is_last, began) = (ended.get().is_some(), Instant::now());
+            if filler.fold_balances().await.unwrap() {
+                folds.push(began.elapsed());
+            }
+            if is_last {
+                break;
+            }
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     };
     tokio::join!(writing, folding);
     times.sort();
     println!(
-        "{:.0} deals a second; a fill of {size} took {:.0?} at the median and {:.0?} at most; {folds} folds; {:.1} µs to prepare a deal",
+        "{:.0} deals a second; a fill of {size} took {:.0?} at the median and {:.0?} at most; folds took {folds:.0?}; {:.1} µs to prepare a deal",
         deals as f64 / ended.get().unwrap().as_secs_f64(),
         times[times.len() / 2],
         times[times.len() - 1],
@@ -137,7 +143,7 @@ async fn main() {
         return println!("set FOLDER to run this benchmark");
     };
     let folder = tempfile::tempdir_in(parent).unwrap();
-    let (customers, deals) = (setting("CUSTOMERS", 9_000_000), setting("DEALS", 2_600_000));
+    let (customers, deals) = (setting("CUSTOMERS", 9_000_000), setting("DEALS", 2_800_000));
     let traffic = Traffic::new(customers);
     if setting("SQLITE", 0) == 1 {
         let options = SqliteConnectOptions::new()
@@ -181,6 +187,7 @@ async fn main() {
         keep_uncached(folder.path().join("base"));
     }
     fill(&filler, traffic, deals).await;
+    run("VACUUM filled_balance_versions".into()).await;
     let after = server.usage(&pool).await;
     let [time, logged, kept] = [0, 1, 2].map(|it| (after[it] - before[it]) / deals as f64);
     println!(
