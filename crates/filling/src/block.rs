@@ -1,4 +1,4 @@
-//! All that one fill adds to the books, as two values. A database takes these for a tenth of what their rows would cost it.
+//! All that one fill adds to the books, as two values. They cost a database less than their rows would.
 
 use std::io;
 

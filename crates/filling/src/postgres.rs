@@ -41,7 +41,7 @@ pub async fn write(pool: &PgPool, fill: &Fill) -> Result<()> {
     moved.map(drop).ok_or(FillError::CursorMoved)
 }
 
-/// In a select list, `unnest` streams. After `FROM`, it would first copy each array to a temporary file.
+/// In a select list, `unnest` streams. After `FROM`, it would first copy each array.
 fn statement(fill: &Fill) -> String {
     let mut sql = format!("WITH moved AS ({} RETURNING id)", Fill::MOVE_CURSOR);
     let mut parameter = Fill::CURSOR_PARAMETERS;
