@@ -43,3 +43,12 @@ A sender could show the desk one binding for place 5, and the payee's firm anoth
 
 A record whose first byte is below `0x80` is plain Borsh. So a new kind, setting or reason needs only a variant at the end of its enum, and an arm in `Record::since`, which keeps it out of version 1. That arm must look inside: a new reason makes its refusal or cancellation new too.
 A record that wraps a deal, to add a fee or accounts, can take one of the 62 free first bytes and reuse the deal's form. It must not be able to wrap itself, or a thief could overflow every reader's stack.
+
+## An independent reader's verdicts
+
+| Part | Verdict |
+| --- | --- |
+| The request's hash, in 12 bytes | Sound. It is keyed, so a reused key passes with odds of 2⁻⁹⁶, and a collision takes about 2⁴⁸ recorded orders |
+| The details' hash, in 12 bytes | **Not yet.** Today's is not keyed, lacks the payment's id, and has a salt that the sending partner picks. In 2⁴⁸ tries a partner finds two originators with one short hash, and gives back the other after a restore. No program shortens it yet. Twelve bytes do once it is keyed and covers the id, though the key's holder can still make collisions |
+| The root of bindings | Sound. It keeps 32 bytes, covers the count, and separates leaves from nodes. Paths show nothing while bindings are salted |
+| Lengths | Acceptable. Padding is for each append, so several orders show their texts' total to within 169 bytes. Payments within the firm and refusals are still not padded, and now also hint at alphabets |

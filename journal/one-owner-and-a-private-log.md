@@ -35,7 +35,7 @@ It found two bugs in its first hour:
 - **A gateway never became ready** (2 of the first 24 seeds). Its witness was given up as beaten, and the writer went on waiting for it.
 - **An erasure destroyed details that came after it** (1 of 400). They were read at one twin and kept at another that lagged, under a key from before the erasure. A key is now shared only within what the writer has posted.
 
-`scripts/remove_engine_rules.py` takes each of 38 rules out in turn, and some check fails for each. This is how many of 160 random seeds did:
+`scripts/remove_engine_rules.py` takes each of 40 rules out in turn, and some check fails for each. This is how many of 160 random seeds did:
 
 | Without the rule that | Seeds that fail | With |
 | --- | --- | --- |
@@ -53,7 +53,17 @@ It found two bugs in its first hour:
 Five rules were missed by those seeds and by all the scenarios that had been written ahead, and got scenarios of their own. Two of the five matter only when someone writes to the database.
 So random faults are weak at races of a few milliseconds, and the simulator cannot show that no such rule is still lacking.
 
-It leaves out restarts of the network, `rebuild`, a second seed, and copies on two databases. The real copies of `page-store` are held to the same traits by ten tests, and do not run under it.
+It has one scenario of a restart of the network, and leaves out `rebuild`, a second seed, and copies on two databases. The real copies of `page-store` are held to the same traits by eleven tests, and do not run under it.
+
+## What an independent reader found
+
+None of these had failed any seed. All five are mended, and the first two have a check that fails without the mend.
+
+- The promise had no close time. So a gateway that had answered from ledger 100 and saved only 95 would have followed a restart from 97 in silence.
+- An append's row, which can name a phone number, stayed in the database if the exchange that should delete it failed.
+- A process that was far behind asked for all appends in flight, and for the turn, with every 64 pages.
+- PostgreSQL with `synchronous_commit = off` could lose a promise within one incarnation, and a crash made it forget the twins that an erasure must wait for.
+- A key whose wiping had failed was forgotten by the next write.
 
 ## What the switch still needs
 
@@ -67,3 +77,5 @@ It leaves out restarts of the network, `rebuild`, a second seed, and copies on t
 | Half a restore | PostgreSQL is refused until all the log's primary keys exist | A restore of data alone, or of some tables. On SQLite the caller must supply the incarnation |
 | Offers of a dead twin | The engine hands over its appends | Making the offers again from the items |
 | An erasure | It waits for the database, the folder and running twins | Waiting for SQL's tables |
+| Version 2 of the records | Anchors, shortfalls, and giving up appends that a freeze has voided | Handing `Written::bindings` to offers. Comparing requests by `Key::is_for`. [Keying the details' hash](compact-records.md#an-independent-readers-verdicts) before it is shortened |
+| A customer whose creation was never posted | Its contact's key stays | The route that erases must create it first, as today's does |

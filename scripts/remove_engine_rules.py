@@ -16,9 +16,9 @@ CRATES = Path(__file__).resolve().parent.parent / "crates"
 # A file, a text that it has just once, and what takes its place. White space does not count.
 RULES: dict[str, tuple[str, str, str]] = {
     "page_first": ("engine/src/engine.rs", "self.keeps.write(&mut turn);", "self.deciding.flights.launch(self.memory.head(), &mut self.out); self.keeps.write(&mut turn);"),
-    "promise_before_posting": ("engine/src/engine.rs", "promise: self.exchanges.promised.max(self.ledgers.to_promise()),", "promise: { self.exchanges.promised = self.exchanges.promised.max(self.ledgers.to_promise()); 0 },"),
-    "fence": ("engine/src/fence.rs", "if *ledger > memory.head().last.sequence {", "if false && *ledger > 0 {"),
-    "fence_by_a_later_exchange": ("engine/src/fence.rs", "self.unasked.push(new);", "self.told.push((0, new));"),
+    "promise_before_posting": ("engine/src/engine.rs", "promise: self.to_promise(),", "promise: { self.exchanges.promised = self.to_promise(); Epoch::default() },"),
+    "fence": ("engine/src/fence.rs", "if *ledger > Epoch::of(memory.head()) {", "if *ledger < Epoch::default() {"),
+    "fence_by_a_later_exchange": ("engine/src/fence.rs", "self.unasked.push(new);", "self.told.push((Epoch::default(), new));"),
     "witness_after_a_loss": ("engine/src/exchanges.rs", "self.incarnation.replace(incarnation) != Some(incarnation)", "self.incarnation.replace(incarnation).is_none()"),
     "witness_after_a_start": ("engine/src/freshness.rs", "*self == Freshness::Fresh", "true"),
     "save_after_followups": ("engine/src/engine.rs", "self.out.push(Output::Posted(posting.into()));", "let step = posting.step; self.out.push(Output::Posted(posting.into())); self.out.push(Output::MaySave(step));"),
@@ -41,6 +41,8 @@ RULES: dict[str, tuple[str, str, str]] = {
     "take_over_appends": ("engine/src/flights.rs", "!runs(open.shared.author) ||", ""),
     "take_over_overdue_appends": ("engine/src/flights.rs", "now_ms >= open.since_ms + OVERDUE_MS", "now_ms == 0"),
     "take_over_offers": ("engine/src/flights.rs", "take_if(|it| !runs(*it))", "take_if(|_| false)"),
+    "stop_on_another_chain": ("engine/src/ledgers.rs", "&& self.epoch() > promised", "&& false"),
+    "flights_are_deleted_for_sure": ("engine/src/flights.rs", "self.old.clone()", "std::mem::take(&mut self.old)"),
     "reserve_the_turn": ("pages/src/log.rs", "request.wants_turn || request.turn.is_some()", "false"),
     "put_pages_back": ("pages/src/log.rs", "Vec::from_iter(found.only_in_folder).chunks(most)", "{ has_changed = false; Vec::new() }.chunks(most)"),
     "put_keys_back": ("pages/src/log.rs", ".key(it).cloned()", ".key(it).cloned().filter(|_| false)"),

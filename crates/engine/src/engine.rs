@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use trellis_books::rows::Head;
-use trellis_books::{Asked, Authority, Grounds, Id, Request, Writer};
+use trellis_books::{Asked, Authority, Grounds, Id, Request, Stop, Writer};
 use trellis_pages::{Epoch, Incarnation, Item, Process, Reply, Summary, Turn};
 
 use crate::answers::Answers;
@@ -157,6 +157,7 @@ impl Engine {
             writer, flights, ..
         } = &mut self.deciding;
         self.blocks.take_shared(reply.blocks, &mut writer.blocks);
+        flights.note_deleted();
         let mut has_adopted = false;
         for (author, flight) in reply.news.flights {
             has_adopted |= flights.adopt(author, flight, writer, now_ms);
@@ -233,7 +234,8 @@ impl Engine {
 /// Posting.
 impl Engine {
     fn can_post(&self) -> bool {
-        self.ledgers.next(self.exchanges.promised).is_some()
+        self.exchanges.knows_the_promise()
+            && self.ledgers.next(self.exchanges.promised).is_some()
             && self.memory.has_room()
             && !self.memory.is_fetching(self.ledgers.rows)
     }
@@ -242,7 +244,11 @@ impl Engine {
         let Some(ledger) = self.ledgers.next(self.exchanges.promised) else {
             return;
         };
-        match self.memory.post(ledger.extract(), &mut self.out) {
+        let posted = match ledger.replaces(self.exchanges.promised) {
+            true => Ok(Err(Stop::OtherChain(self.exchanges.promised.ledger))),
+            false => self.memory.post(ledger.extract(), &mut self.out),
+        };
+        match posted {
             Err(fetch) => return self.ledgers.rows = Some(fetch),
             Ok(Ok(posting)) => self.note_posting(posting, now_ms),
             Ok(Err(stop)) => {
@@ -257,6 +263,7 @@ impl Engine {
         self.followups.note_posting(&posting, &self.memory.phones);
         self.note_lacking_contacts();
         (self.answers).note_posting(&posting.changes.answers, &mut self.out);
+        self.deciding.writer.note_freezes(&posting.posted.freezes);
         self.out.push(Output::Posted(posting.into()));
         self.land(now_ms, true);
         self.answer();
@@ -289,8 +296,7 @@ impl Engine {
 impl Engine {
     /// Not before it has caught up, since an append from old books has no chance.
     fn ask_for_a_witness(&mut self, now: Now) {
-        let is_level =
-            self.ledgers.len() == 0 && self.head().last.sequence >= self.exchanges.promised;
+        let is_level = self.ledgers.len() == 0 && Epoch::of(self.head()) >= self.exchanges.promised;
         if is_level && self.freshness.ask(now.stamp) {
             let asked = Asked {
                 request: Request::CatchUp,
@@ -345,10 +351,17 @@ impl Engine {
         self.owes_a_page().then_some(0).or(deciding)
     }
 
+    fn to_promise(&self) -> Epoch {
+        match self.exchanges.knows_the_promise() {
+            true => self.ledgers.to_promise(self.exchanges.promised),
+            false => Epoch::default(),
+        }
+    }
+
     fn needs_exchange(&self) -> bool {
         self.fence.needs_exchange()
             || self.followups.needs_exchange()
-            || self.ledgers.to_promise() > self.exchanges.promised
+            || self.to_promise() > self.exchanges.promised
             || !self.exchanges.may_take_turn() && self.turn_ms().is_some()
     }
 
@@ -362,8 +375,8 @@ impl Engine {
         }
         let mut request = trellis_pages::Request {
             wants_turn: is_due(self.turn_ms()),
-            promise: self.exchanges.promised.max(self.ledgers.to_promise()),
-            ended_flights: self.deciding.flights.take_old(now.ms),
+            promise: self.to_promise(),
+            ended_flights: self.deciding.flights.old(now.ms),
             turn,
             ..Default::default()
         };

@@ -1,6 +1,6 @@
 //! What the last exchange said of the database, and when the next may begin.
 
-use trellis_pages::{Incarnation, Reply, Summary};
+use trellis_pages::{Epoch, Incarnation, Reply, Summary};
 
 use crate::limits::{EXCHANGE_GAP_MS, HEARTBEAT_MS};
 
@@ -14,11 +14,16 @@ pub struct Exchanges {
     may_write: bool,
     pub incarnation: Option<Incarnation>,
     /// It never falls, so the next exchange gives a restored database its promise back.
-    pub promised: u64,
+    pub promised: Epoch,
     pub folder: Summary,
 }
 
 impl Exchanges {
+    /// Whether it has heard of any promise that an earlier process made.
+    pub fn knows_the_promise(&self) -> bool {
+        self.incarnation.is_some()
+    }
+
     pub fn may_take_turn(&self) -> bool {
         self.under_way.is_none() && self.is_informed && self.may_write
     }

@@ -3,6 +3,8 @@
 //! Say one twin confirms a payment to Bea in ledger 10, and the other has only ledger 9. If Bea now asks the second for her
 //! balance, the next exchange tells it of the promise of ledger 10, and her request waits for that ledger.
 
+use trellis_pages::Epoch;
+
 use crate::looks::{Looking, sweep_looks};
 use crate::memory::{Awaited, Memory};
 use crate::outbox::Outbox;
@@ -24,7 +26,7 @@ pub struct Fence {
     /// The exchange that is under way will tell.
     asked: Vec<Arrivals>,
     /// Each with the ledger that it waits for.
-    told: Vec<(u64, Arrivals)>,
+    told: Vec<(Epoch, Arrivals)>,
 }
 
 impl Fence {
@@ -57,14 +59,14 @@ impl Fence {
     }
 
     /// If an exchange fails, they go on waiting for the next.
-    pub fn take_promise(&mut self, promise: u64) {
+    pub fn take_promise(&mut self, promise: Epoch) {
         (self.told).extend(self.asked.drain(..).map(|it| (promise, it)));
     }
 
     pub fn pass(&mut self, memory: &Memory) -> (Vec<Job>, Vec<Looking>) {
         let (mut jobs, mut looks) = (Vec::new(), Vec::new());
         self.told.retain_mut(|(ledger, arrivals)| {
-            if *ledger > memory.head().last.sequence {
+            if *ledger > Epoch::of(memory.head()) {
                 return true;
             }
             looks.append(&mut arrivals.looks);

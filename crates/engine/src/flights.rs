@@ -27,6 +27,8 @@ pub struct Flights {
     /// Of the turn that is being committed.
     uncommitted: Vec<Hash>,
     ended: VecDeque<Past>,
+    /// Those that the database need not keep any longer. They may name phone numbers, so this is emptied only by a reply.
+    old: Vec<Hash>,
     /// What each of the latest appends names, whether it has ended or not.
     names: BTreeMap<ShortId, Vec<ShortId>>,
 }
@@ -67,6 +69,7 @@ impl Flights {
             open: BTreeMap::new(),
             uncommitted: Vec::new(),
             ended: VecDeque::new(),
+            old: Vec::new(),
             names: BTreeMap::new(),
         }
     }
@@ -93,6 +96,11 @@ impl Flights {
         if is_new {
             writer.adopt(flight.clone());
             self.add(author, flight, Vec::new(), now_ms);
+        } else if !self.open.contains_key(&flight.id)
+            && self.ended.iter().all(|it| it.shared.flight.id != flight.id)
+        {
+            // A restore has brought it back.
+            self.old.push(flight.id);
         }
         is_new
     }
@@ -237,10 +245,15 @@ impl Flights {
         }
     }
 
-    /// Those that the database need not keep any longer.
-    pub fn take_old(&mut self, now_ms: u64) -> Vec<Hash> {
+    /// For an exchange that begins.
+    pub fn old(&mut self, now_ms: u64) -> Vec<Hash> {
         let old = (self.ended).partition_point(|it| it.ended_ms + ENDED_FLIGHT_MS <= now_ms);
-        Vec::from_iter(self.ended.drain(..old).map(|it| it.shared.flight.id))
+        (self.old).extend(self.ended.drain(..old).map(|it| it.shared.flight.id));
+        self.old.clone()
+    }
+
+    pub fn note_deleted(&mut self) {
+        self.old.clear();
     }
 
     pub fn sweep(&mut self, now_ms: u64, out: &mut Outbox) {

@@ -7,6 +7,7 @@ use self_cell::self_cell;
 use trellis_books::rows::Head;
 use trellis_books::{Extract, Reader};
 use trellis_ledger::Ledger;
+use trellis_pages::Epoch;
 
 use crate::memory::Awaited;
 
@@ -29,6 +30,19 @@ impl ReadLedger {
 
     fn sequence(&self) -> u64 {
         self.0.borrow_owner().header.sequence
+    }
+
+    fn epoch(&self) -> Epoch {
+        let header = &self.0.borrow_owner().header;
+        Epoch {
+            close_time_ms: header.close_time_ms,
+            ledger: header.sequence,
+        }
+    }
+
+    /// Whether a restart of the network has given up the `promised` ledger, and this is one of those that took its place.
+    pub(crate) fn replaces(&self, promised: Epoch) -> bool {
+        self.sequence() <= promised.ledger && self.epoch() > promised
     }
 
     pub(crate) fn extract(&self) -> &Extract<'_> {
@@ -58,14 +72,16 @@ impl Ledgers {
     }
 
     /// One that concerns the firm must be `promised` first.
-    pub fn next(&self, promised: u64) -> Option<&ReadLedger> {
-        (self.waiting.front()).filter(|it| it.extract().is_empty() || it.sequence() <= promised)
+    pub fn next(&self, promised: Epoch) -> Option<&ReadLedger> {
+        let first = self.waiting.front();
+        first.filter(|it| it.extract().is_empty() || it.sequence() <= promised.ledger)
     }
 
-    /// The last one that concerns the firm.
-    pub fn to_promise(&self) -> u64 {
-        let concerning = self.waiting.iter().rfind(|it| !it.extract().is_empty());
-        concerning.map_or(0, ReadLedger::sequence)
+    /// The last one that concerns the firm, unless that would hide what was `promised` on another chain.
+    pub fn to_promise(&self, promised: Epoch) -> Epoch {
+        let sound = self.waiting.iter().take_while(|it| !it.replaces(promised));
+        let concerning = sound.filter(|it| !it.extract().is_empty());
+        concerning.map(ReadLedger::epoch).fold(promised, Epoch::max)
     }
 
     /// After a posting, which may have failed, or have taken the books back.

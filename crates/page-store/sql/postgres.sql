@@ -24,8 +24,8 @@ CREATE UNLOGGED TABLE private_twins (
 ) WITH (vacuum_truncate = false, fillfactor = 10);
 
 -- One row. `tips` are names one after another, the lowest first.
-CREATE TABLE private_turn (id INT PRIMARY KEY CHECK (id = 0), tips BYTEA NOT NULL, pages BIGINT NOT NULL, promise BIGINT NOT NULL);
-INSERT INTO private_turn VALUES (0, '', 0, 0);
+CREATE TABLE private_turn (id INT PRIMARY KEY CHECK (id = 0), tips BYTEA NOT NULL, pages BIGINT NOT NULL, promise BYTEA NOT NULL);
+INSERT INTO private_turn VALUES (0, '', 0, decode(repeat('00', 16), 'hex'));
 
 CREATE TYPE private_entry AS (
     name BYTEA, parents BYTEA, body BYTEA,
@@ -90,7 +90,7 @@ END $$;
 
 -- Its reply is small. PostgreSQL commits only after it has sent a reply, so a large one would let a frozen gateway hold the lock.
 CREATE FUNCTION private_call(
-    me BIGINT, my_step BYTEA, wants_turn BOOLEAN, my_promise BIGINT, ended_flights BYTEA[], reservation_ms BIGINT, entry private_entry,
+    me BIGINT, my_step BYTEA, wants_turn BOOLEAN, my_promise BYTEA, ended_flights BYTEA[], reservation_ms BIGINT, entry private_entry,
     OUT incarnation BYTEA, OUT turn private_turn, OUT is_inserted BOOLEAN, OUT may_write BOOLEAN, OUT owed BYTEA[],
     OUT twins BIGINT[], OUT silences BIGINT[], OUT steps BYTEA[]
 ) LANGUAGE plpgsql AS $$
@@ -98,6 +98,10 @@ DECLARE
     now_ms BIGINT;
 BEGIN
     incarnation := private_incarnation(NULL);
+    -- A crash of one backend keeps the incarnation, so it must lose no commit.
+    IF current_setting('synchronous_commit') = 'off' THEN
+        SET LOCAL synchronous_commit = on;
+    END IF;
     IF entry.name IS NOT NULL OR cardinality(ended_flights) > 0 THEN
         PERFORM FROM private_turn FOR UPDATE;
         DELETE FROM private_flights WHERE id = ANY (ended_flights);
@@ -106,6 +110,10 @@ BEGIN
     UPDATE private_turn SET promise = my_promise WHERE promise < my_promise;
     SELECT * INTO STRICT turn FROM private_turn;
     now_ms := extract(epoch FROM clock_timestamp()) * 1000;
+    -- Twins that a crash has made it forget may still run. This row stands for them, so that an erasure waits until they have called.
+    IF NOT EXISTS (SELECT FROM private_twins) THEN
+        INSERT INTO private_twins VALUES (0, now_ms, '\x00', 0) ON CONFLICT DO NOTHING;
+    END IF;
     -- If two reserve at once, the first reservation to run out counts. One from before the clock was set back counts for nothing.
     may_write := COALESCE((
         SELECT process = me FROM private_twins

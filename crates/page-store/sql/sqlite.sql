@@ -11,5 +11,5 @@ CREATE TABLE private_blocks (id TEXT PRIMARY KEY, body BLOB NOT NULL);
 CREATE INDEX private_blocks_owed ON private_blocks (id) WHERE body <> x'';
 CREATE TABLE private_flights (id BLOB PRIMARY KEY, page BLOB NOT NULL, body BLOB NOT NULL);
 CREATE TABLE private_twins (process INTEGER PRIMARY KEY, heard_ms INTEGER NOT NULL, in_step BLOB NOT NULL, reserved_ms INTEGER NOT NULL);
-CREATE TABLE private_turn (id INTEGER PRIMARY KEY CHECK (id = 0), tips BLOB NOT NULL, pages INTEGER NOT NULL, promise INTEGER NOT NULL);
-INSERT INTO private_turn VALUES (0, x'', 0, 0);
+CREATE TABLE private_turn (id INTEGER PRIMARY KEY CHECK (id = 0), tips BLOB NOT NULL, pages INTEGER NOT NULL, promise BLOB NOT NULL);
+INSERT INTO private_turn VALUES (0, x'', 0, zeroblob(16));

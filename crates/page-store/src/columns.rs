@@ -26,6 +26,20 @@ pub fn read_name(bytes: &[u8]) -> Fallible<PageName> {
     })
 }
 
+pub fn epoch_bytes(epoch: Epoch) -> Bytes {
+    [epoch.close_time_ms, epoch.ledger]
+        .map(u64::to_be_bytes)
+        .concat()
+}
+
+pub fn read_epoch(bytes: &[u8]) -> Fallible<Epoch> {
+    let both = u128::from_be_bytes(bytes.try_into()?);
+    Ok(Epoch {
+        close_time_ms: (both >> 64) as u64,
+        ledger: both as u64,
+    })
+}
+
 /// One after another.
 pub fn tips_bytes(tips: &Tips) -> Bytes {
     tips.iter().flat_map(name_bytes).collect()
@@ -91,18 +105,17 @@ impl Columns {
             ..
         }: &Entry,
     ) -> Columns {
-        let epoch = |it: Epoch| [it.close_time_ms, it.ledger].map(u64::to_be_bytes).concat();
         let contact = |it: Option<Hash>| it.map_or_else(Vec::new, |hash| hash.0.into());
         let mut it = Columns::default();
         for key in keys {
             it.key_customers.push(key.lock.customer.to_string());
-            it.key_epochs.push(epoch(key.lock.made));
+            it.key_epochs.push(epoch_bytes(key.lock.made));
             it.key_contacts.push(contact(key.lock.contact));
             it.key_secrets.push(key.secret.0.into());
         }
         for ending in &page.endings {
             it.ending_customers.push(ending.customer.to_string());
-            it.ending_epochs.push(epoch(ending.scope.at));
+            it.ending_epochs.push(epoch_bytes(ending.scope.at));
             it.ending_contacts.push(contact(ending.scope.contact));
         }
         let owed = page.owed.iter().map(|block| (block.id(), encode(block)));

@@ -46,7 +46,7 @@ impl Postgres {
             .bind(call.process.0.cast_signed())
             .bind(encode(&call.in_step))
             .bind(call.wants_turn)
-            .bind(i64::try_from(call.promise)?)
+            .bind(epoch_bytes(call.promise))
             .bind(Vec::from_iter(
                 call.ended_flights.iter().map(|it| it.0.to_vec()),
             ))
@@ -68,7 +68,7 @@ impl Postgres {
             tips: read_tips(row.try_get("tips")?)?,
             is_inserted: row.try_get("is_inserted")?,
             may_write: row.try_get("may_write")?,
-            promise: number("promise")?,
+            promise: read_epoch(row.try_get("promise")?)?,
             pages: Vec::new(),
             flights: Vec::new(),
             blocks: read_all(&row.try_get::<Vec<Bytes>, _>("owed")?)?,

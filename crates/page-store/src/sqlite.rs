@@ -3,8 +3,8 @@
 use sqlx::{SqliteConnection, SqlitePool, query, query_as, query_scalar};
 use trellis_ledger::encode;
 use trellis_pages::{
-    Answer, Call, Database, Entry, Failure, Incarnation, Lineage, PageName, Stored, Tips, Twin,
-    Version,
+    Answer, Call, Database, Entry, Epoch, Failure, Incarnation, Lineage, PageName, Stored, Tips,
+    Twin, Version,
 };
 
 use crate::columns::*;
@@ -44,7 +44,7 @@ impl Sqlite {
         }
         let raise = query("UPDATE private_turn SET promise = ?1 WHERE promise < ?1");
         raise
-            .bind(i64::try_from(call.promise)?)
+            .bind(epoch_bytes(call.promise))
             .execute(&mut *it)
             .await?;
         let reservation_ms = i64::try_from(Call::RESERVATION_MS)?;
@@ -149,12 +149,12 @@ impl Database for Sqlite {
 }
 
 /// The tips, the number of pages and the promise.
-async fn read_turn(it: &mut SqliteConnection) -> Fallible<(Tips, u64, u64)> {
-    let (tips, pages, promise): (Bytes, _, _) =
+async fn read_turn(it: &mut SqliteConnection) -> Fallible<(Tips, u64, Epoch)> {
+    let (tips, pages, promise): (Bytes, _, Bytes) =
         query_as("SELECT tips, pages, promise FROM private_turn")
             .fetch_one(it)
             .await?;
-    Ok((read_tips(&tips)?, pages, promise))
+    Ok((read_tips(&tips)?, pages, read_epoch(&promise)?))
 }
 
 async fn twins_of(it: &mut SqliteConnection, me: i64, now_ms: i64) -> Fallible<Vec<Twin>> {

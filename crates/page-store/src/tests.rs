@@ -249,7 +249,7 @@ async fn twins_hear_of_each_others_pages_appends_blocks_and_promises(site: impl 
     assert!(one.try_turn(fill).await.is_committed);
     let version = one
         .exchange(Request {
-            promise: 9,
+            promise: epoch(9),
             ..Request::default()
         })
         .await
@@ -257,15 +257,15 @@ async fn twins_hear_of_each_others_pages_appends_blocks_and_promises(site: impl 
 
     let reply = two
         .exchange(Request {
-            promise: 8,
+            promise: epoch(8),
             ..Request::default()
         })
         .await;
     assert_eq!(
         (reply.promise, reply.blocks, reply.news.flights[0].1.id),
-        (9, vec![block.clone()], flight.id)
+        (epoch(9), vec![block.clone()], flight.id)
     );
-    assert_eq!(reply.twins[0].in_step, Some(version));
+    assert!(reply.twins.iter().any(|it| it.in_step == Some(version)));
     assert_eq!(two.has(4).await, "PPPL");
     let claims = two.folder.claims(&[text("+1"), text(NUMBER)]).unwrap().0;
     assert_eq!(claims, [vec![], vec![(text("ann"), Hash([1; 32]))]]);
@@ -305,7 +305,7 @@ async fn a_turn_takes_the_newest_page_and_no_reservation_of_anothers(site: impl 
         in_step: None,
         entry: None,
         wants_turn,
-        promise: 0,
+        promise: epoch(0),
         ended_flights: Vec::new(),
         newest: one.tips.last().copied(),
         most_pages: 1,

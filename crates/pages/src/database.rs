@@ -5,7 +5,7 @@ use trellis_books::{Block, Flight};
 use trellis_ledger::Hash;
 
 use crate::failure::Failure;
-use crate::key::Key;
+use crate::key::{Epoch, Key};
 use crate::page::{Lineage, Page, PageName, Tips};
 
 /// All that a call changes, it changes in one statement, which commits by itself. So a gateway that freezes holds no lock.
@@ -82,7 +82,7 @@ pub struct Call {
     /// its own reservation.
     pub wants_turn: bool,
     /// The caller may answer from this ledger as soon as the call is over. The stored promise rises to it.
-    pub promise: u64,
+    pub promise: Epoch,
     /// These are deleted.
     pub ended_flights: Vec<Hash>,
     /// Unless its entry is inserted, it is given up to `most_pages` with higher names than this, the lowest first.
@@ -103,7 +103,7 @@ pub struct Answer {
     pub is_inserted: bool,
     /// No other process has reserved the turn.
     pub may_write: bool,
-    pub promise: u64,
+    pub promise: Epoch,
     pub pages: Vec<Stored>,
     /// If all were wanted.
     pub flights: Vec<(Process, Flight)>,

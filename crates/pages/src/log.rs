@@ -10,6 +10,7 @@ use crate::comparing::compare;
 use crate::database::{Answer, Call, Database, Entry, Incarnation, Process, Stored, Twin, Version};
 use crate::failure::Failure;
 use crate::folder::{Folder, Summary};
+use crate::key::Epoch;
 use crate::lockers::Lockers;
 use crate::page::{LogSecret, Page, PageName};
 use crate::writing::Turn;
@@ -24,6 +25,8 @@ pub struct Log<D, F> {
     secret: LogSecret,
     process: Process,
     in_step: Option<Version>,
+    /// The incarnation of which it has been given all flights.
+    flights_of: Option<Incarnation>,
     /// The most that one call of either copy carries. Tests lower it.
     pub pages_at_once: usize,
 }
@@ -33,7 +36,7 @@ pub struct Request {
     /// Only straight after a [`Reply`], since a turn must know of all the appends that came before it.
     pub turn: Option<Turn>,
     pub wants_turn: bool,
-    pub promise: u64,
+    pub promise: Epoch,
     pub ended_flights: Vec<Hash>,
     /// Of the ledgers that have been posted since the last [`Reply`], in their order.
     pub anchors: Vec<PageName>,
@@ -48,7 +51,7 @@ pub struct Reply {
     pub may_write: bool,
     pub version: Version,
     /// The last ledger from which any twin may have answered before the request.
-    pub promise: u64,
+    pub promise: Epoch,
     pub folder: Summary,
     pub news: News,
     pub blocks: Vec<Block>,
@@ -73,6 +76,7 @@ impl<D: Database, F: Folder> Log<D, F> {
             secret,
             process,
             in_step: None,
+            flights_of: None,
             pages_at_once: PAGES_AT_ONCE,
         })
     }
@@ -88,7 +92,7 @@ impl<D: Database, F: Folder> Log<D, F> {
             ended_flights: request.ended_flights,
             newest: None,
             most_pages: self.pages_at_once,
-            wants_all_flights: self.in_step.is_none(),
+            wants_all_flights: false,
         };
         let mut is_committed = false;
         if let Some(turn) = request.turn {
@@ -100,7 +104,13 @@ impl<D: Database, F: Folder> Log<D, F> {
         let mut compared = None;
         let answer = loop {
             call.newest = self.own.summary.tips.last().copied();
+            call.wants_all_flights = self.flights_of.is_none();
             let mut answer = self.database.call(&call).await?;
+            let incarnation = Some(answer.version.incarnation);
+            self.flights_of =
+                incarnation.filter(|_| call.wants_all_flights || incarnation == self.flights_of);
+            // Whoever is far behind would hold up its twin with each call.
+            call.wants_turn = false;
             self.own.news.flights.append(&mut answer.flights);
             if let Some(entry) = call.entry.take().filter(|_| answer.is_inserted) {
                 self.own.take(vec![own_page(entry)]).await?;

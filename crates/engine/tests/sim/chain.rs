@@ -36,6 +36,7 @@ impl Seen {
     }
 }
 
+#[derive(Clone)]
 pub struct Closed {
     pub ledger: Arc<Ledger>,
     pub closed_ms: u64,
@@ -44,6 +45,7 @@ pub struct Closed {
     pub customers: BTreeMap<Text, Seen>,
 }
 
+#[derive(Clone)]
 pub struct Chain {
     pub net: Network,
     pub closed: Vec<Closed>,

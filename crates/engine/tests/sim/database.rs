@@ -25,7 +25,7 @@ pub struct Tables {
     pub flights: BTreeMap<Hash, (PageName, Process, Rc<Flight>)>,
     /// `None` once it is forgiven.
     blocks: BTreeMap<String, Option<Block>>,
-    promise: u64,
+    promise: Epoch,
     reserved: Option<(Process, u64)>,
     /// When each was last heard.
     pub twins: BTreeMap<Process, (u64, Option<Version>)>,
@@ -41,7 +41,7 @@ impl Tables {
             endings: BTreeSet::new(),
             flights: BTreeMap::new(),
             blocks: BTreeMap::new(),
-            promise: 0,
+            promise: Epoch::default(),
             reserved: None,
             twins: BTreeMap::new(),
             books,

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use trellis_books::rows::{Address, Customer};
-use trellis_books::{Flight, Reader, Stamp, Writer};
+use trellis_books::{Flight, Reader, Stamp, Stop, Writer};
 use trellis_engine::*;
 use trellis_ledger::{Hash, Payment};
 use trellis_pages::{Log, LogSecret, Process, ProfileChange, Request};
@@ -57,6 +57,8 @@ pub struct Driver {
     pub tickets: BTreeMap<Ticket, Progress>,
     pub has_news: bool,
     pub given_up: u64,
+    pub stop: Option<Stop>,
+    next_ledger_ms: u64,
     machine: Machine,
     stamps: u64,
     reader: Reader,
@@ -137,6 +139,8 @@ impl Driver {
             tickets: BTreeMap::new(),
             has_news: true,
             given_up: 0,
+            stop: None,
+            next_ledger_ms: 0,
             machine,
             stamps: 0,
             reader,
@@ -191,7 +195,7 @@ impl Driver {
 
     fn follow(&mut self, now_ms: u64) {
         let chain = self.machine.chain.borrow();
-        while now_ms >= self.machine.cut_until_ms.get()
+        while now_ms >= self.machine.cut_until_ms.get().max(self.next_ledger_ms)
             && let Some(wanted) = self.engine.wanted_ledger()
             && let Some(closed) = chain.closed.get(wanted as usize - 1)
             && closed.closed_ms + self.machine.lag_ms <= now_ms
@@ -271,7 +275,9 @@ impl Driver {
             }
             Output::Posted(posting) => self.unsaved.push_back(posting),
             Output::MaySave(step) => self.may_save = step.max(self.may_save),
-            Output::Stopped(stop) => panic!("the books have stopped: {stop}"),
+            Output::Stopped(stop) => {
+                (self.stop, self.next_ledger_ms) = (Some(stop), now_ms + RESEND_MS)
+            }
         }
     }
 

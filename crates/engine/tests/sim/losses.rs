@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use trellis_books::Decision;
+use trellis_books::{Decision, Stop};
 use trellis_ledger::encode;
 use trellis_pages::{About, Ending, Epoch, Kept, Page, Scope};
 
@@ -78,6 +78,35 @@ fn pages_that_a_failover_lost_come_back_beside_those_that_were_written_since() {
         assert_eq!(lacked_pages(&world, twin), 0);
     }
     all_is_well(&mut world, false);
+}
+
+#[test]
+fn books_that_have_answered_from_a_ledger_which_a_restart_gave_up_stop_even_if_they_never_saved_it()
+{
+    let mut world = World::new(Clock::new(12), &[5], TIGHT);
+    let (chain, folder) = (
+        world.chain.borrow().clone(),
+        world.twins[0].machine.folder.contents.borrow().clone(),
+    );
+    assert!(is_paid(&world.finish(world.client().pay(
+        "given up".into(),
+        "ann",
+        Some("bea"),
+        1
+    ))));
+    let answered = world.chain.borrow().answered;
+    world.twins[0].kill(world.clock.ms() + 3_000);
+    world.twins[0].machine.folder.contents.replace(folder);
+    world.chain.replace(chain);
+    world.client().deposit(&["cy"], 1);
+    world.pass_ms(8_000);
+    let running = world.twins[0].running();
+    let driver = running.borrow();
+    let driver = driver.as_ref().unwrap();
+    assert_eq!(
+        (&driver.stop, driver.engine.is_fresh()),
+        (&Some(Stop::OtherChain(answered)), false)
+    );
 }
 
 #[test]

@@ -93,7 +93,7 @@ pub fn all_is_well(world: &mut World, may_have_lost: bool) {
     // Late appends expire, and twins find each other's last pages.
     world.pass_ms(crate::network::LIFETIME_MS + 4_000);
     world.chain.borrow_mut().stalled_until_ms = u64::MAX;
-    world.pass_ms(2_000);
+    world.pass_ms(4_000);
     books_are_true(world);
     copies_agree(world);
     details_are_kept_or_erased(world, may_have_lost);
@@ -121,6 +121,11 @@ fn books_are_true(world: &World) {
         );
         let running = twin.running();
         let running = running.borrow();
+        assert_eq!(
+            running.as_ref().unwrap().stop,
+            None,
+            "the books have stopped"
+        );
         let mut tickets = running.as_ref().unwrap().tickets.values();
         assert!(
             tickets.all(|it| it.outcome.is_some()),
@@ -131,6 +136,10 @@ fn books_are_true(world: &World) {
 
 fn copies_agree(world: &World) {
     let tables = &world.database.server.borrow().tables;
+    assert!(
+        tables.flights.is_empty(),
+        "unerased: an append that has ended stays in the database"
+    );
     let keys = BTreeMap::from_iter(tables.keys.iter().map(|(_, it)| (&it.lock, it.secret)));
     for twin in world.twins.iter() {
         let folder = twin.machine.folder.contents.borrow();

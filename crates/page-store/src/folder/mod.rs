@@ -10,6 +10,7 @@ mod slots;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
@@ -35,6 +36,8 @@ struct Parts {
     shelf: Shelf,
     lockers: Lockers,
     notes: Keyspace,
+    /// It may have left keys unwiped, which only a start looks for.
+    has_failed: AtomicBool,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -73,10 +76,14 @@ impl Parts {
             database,
             lockers,
             notes,
+            has_failed: false.into(),
         })
     }
 
     fn write(&self, write: FolderWrite) -> Fallible<Summary> {
+        if self.has_failed.swap(true, Ordering::SeqCst) {
+            return Err("an earlier write has failed; start the gateway again".into());
+        }
         let State {
             mut summary,
             mut slots,
@@ -97,6 +104,7 @@ impl Parts {
         batch.insert(&self.notes, STATE, encode(&state));
         batch.commit()?;
         self.lockers.finish(staged)?;
+        self.has_failed.store(false, Ordering::SeqCst);
         Ok(state.summary)
     }
 }
