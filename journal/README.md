@@ -170,6 +170,8 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [the-gateways-door](the-gateways-door.md) | Count orders by whom they wait for, and admit what was lately finished, within a horizon that the gateway's own waits shrink |
 | [one-owner-and-a-private-log](one-owner-and-a-private-log.md) | One thread owns the books, and all that it asks of the database goes in one kind of statement |
 | [where-the-folder-keeps-its-keys](where-the-folder-keeps-its-keys.md) | In a flat file that is overwritten in place. SQLite was three times slower |
+| [filling-sql](filling-sql.md) | SQL's tables are filled by appending only, in one statement, and balances are folded later |
+| [book-store](book-store.md) | The posted books are in an LSM tree and plain files, with customers in memory, and a tally that shows a lost key |
 | [refusals-in-one-ledger](refusals-in-one-ledger.md) | Posting judges a refusal for lack of money at the end of its own ledger |
 | [compact-records](compact-records.md) | An order takes 114 bytes of records in place of 401, with no numbering of customers and no new ids |
 | [guard-against-freezes](guard-against-freezes.md) | From protocol 4 on, an append can say "unless this asset has had a freeze since this time" |
@@ -209,6 +211,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [seeds-at-303143b2](seeds-at-303143b2.md) | No decision: more fresh seeds, and the one that failed |
 | [seeds-and-the-lab-at-b1076c98](seeds-and-the-lab-at-b1076c98.md) | No decision: fresh seeds of the simulator, and why the lab's tests fail on an overloaded machine |
 | [what-the-mends-cost](what-the-mends-cost.md) | Keep the checks on a payment's path, which take the p99 within a firm from 1.1 to 2.1 s |
+| [tests-after-the-one-queue](tests-after-the-one-queue.md) | No decision: an independent reading of 117 changed files of tests, of which four were looser |
 | [full-links-on-one-machine](full-links-on-one-machine.md) | Cap links in the lab. The collapse shows on one machine, and the way out fills first |
 
 ## Bugs

@@ -44,3 +44,5 @@ It takes about a second off admitted payments, and adds nothing to the rate. A l
 The last row on real nodes confirmed 8,896 a second where the pause alone had 15,341, and its p99 afterward was 12.8 s against 1.2. That was one noisy run, but nothing spoke for the bound.
 
 So the backlog and its credits stay. A next try should count first tries apart from retries, and keep the horizon above what a payment takes without a queue, as [the gateway's door](the-gateways-door.md) does.
+
+The lab's clients pause only under `--pausing-clients`, so that the older workloads press nodes as hard as they did. The figures above that have the pause need that option.

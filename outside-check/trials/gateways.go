@@ -247,7 +247,8 @@ func scopesAndPartnersAreEnforced(t *trial) {
 	sender.confirm("POST /v1/remittances#fees", object{"from": "maria", "amount": "25", "asset": "USD", "firm": "b", "to": phone(0),
 		"details": object{"purpose": "school fees"}})
 	receiver.awaitBalance("payee-0", "USD", "25.00")
-	require(lookUp(outsider, 0).MaskedName == "", "a firm that is no partner got a name")
+	stranger := lookUp(outsider, 0)
+	require(stranger.Name+stranger.MaskedName == "", "a firm that is no partner got a name")
 	named := 0
 	for i := 1; i < 10; i++ {
 		found := lookUp(sender, i)
@@ -279,7 +280,8 @@ func scopesAndPartnersAreEnforced(t *trial) {
 	t.trellis("gateway", "certify", "--network", t.Hash.String(), "--firm", "a", "--key", "c/admin.key", "--out", file, "--gateway-key", certificate.Key)
 	sender.start()
 	await("only its certificate kept the gateway from being ready", sender.ready, func(r reply) bool { return has(r, "not signed by the admin key") })
-	require(lookUp(sender, 0).MaskedName == "", "a gateway that its firm has not certified got a name")
+	uncertified := lookUp(sender, 0)
+	require(uncertified.Name+uncertified.MaskedName == "", "a gateway that its firm has not certified got a name")
 }
 
 // A remittance leaves one record at both firms, a freeze is shown and obeyed, a large payment needs a second approver, and a

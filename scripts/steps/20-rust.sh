@@ -8,4 +8,5 @@ declare_jobs() {
   esac
 }
 for_test_binaries "!($CORE_CRATES|$CRATES_WITH_A_STEP)" declare_jobs
+require_a_job ''
 job pure comments cargo_test --doc --no-fail-fast

@@ -10,3 +10,4 @@ declare_jobs() {
   esac
 }
 for_test_binaries lab declare_jobs
+require_a_job ''

@@ -1,5 +1,5 @@
 // A partner learns a customer's whole name by paying that customer, and honest traffic meets no default limit (bug 1830).
-// East has the default settings, but tells south whole names.
+// East has the default settings, but tells south whole names. West tells it two a day.
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
@@ -14,14 +14,15 @@ const [NAME, MASKED] = ["Wanjiru Kamau", "Wa*** K***"];
 const PAYEES = 1_200;
 const phoneOf = (place) => `+2547${String(place).padStart(8, "0")}`;
 const places = (count, first = 0) => Array.from({ length: count }, (_, place) => first + place);
-let site, north, east, south;
+let site, north, east, south, west;
 
 before(async () => {
   site = await Site.open();
   const network = await startNetwork(site);
   const create = (name, remittances) => new Firm(site, network, name, sqliteFile(site, name), { remittances });
   [north, south, east] = [create("north"), create("south"), create("east", 'full_names = ["south"]')];
-  await Promise.all([north.setUp([east]), south.setUp([east]), east.setUp([north, south])]);
+  west = create("west", 'full_names = ["south"]\nlimits = { names_per_day = 2 }');
+  await Promise.all([north.setUp([east]), south.setUp([east, west]), east.setUp([north, south]), west.setUp([south])]);
   await Promise.all([north.addCustomer("ann", { name: "Ann" }, { USD: "100" }), east.importCustomers(places(PAYEES).map((it) => `c${it},${phoneOf(it)},${NAME}`))]);
 });
 after(() => site?.close());
@@ -79,4 +80,11 @@ test("a partner that pays may miss more payees than one that does not, also afte
     return (await each(places(1_100, PAYEES), (it) => lookUp(firm, phoneOf(it)))).filter(({ code }) => code === "unknown_payee").length;
   };
   assert.deepEqual([await misses(north), await misses(south)], [1_100, 1_000]);
+});
+
+test("a partner that is told whole names gets none from a look-up beyond `names_per_day`", async () => {
+  await west.importCustomers(places(4).map((it) => `c${it},${phoneOf(it)},${NAME}`));
+  const names = [];
+  for (const place of places(4)) names.push((await south.send("GET", `/v1/firms/west/payees/${phoneOf(place)}`)).body);
+  assert.deepEqual(names.map((it) => it.name ?? null), [NAME, NAME, null, null], JSON.stringify(names));
 });

@@ -28,6 +28,7 @@ pub fn setting(workload: &str) -> Setting {
         link: Vec::new(),
         cores: None,
         unmarked_retries: false,
+        pausing_clients: false,
         hedging_clients: false,
         archive: None,
         disk_budget_mb: None,

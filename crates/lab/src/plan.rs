@@ -80,6 +80,9 @@ pub struct Options {
     /// Keeps clients from saying which payments they have sent before
     #[arg(long)]
     pub unmarked_retries: bool,
+    /// Has clients spare a node for 100 ms after it says that it is overloaded, as the shipped wallet does
+    #[arg(long)]
+    pub pausing_clients: bool,
     /// Has clients send payments as the shipped wallet does, and not by the workload's retry rules
     #[arg(long)]
     pub hedging_clients: bool,

@@ -56,6 +56,7 @@ struct Clients {
     /// By phase.
     longest_backoffs: Vec<Micros>,
     give_up_at: Micros,
+    pauses: bool,
 }
 
 /// Blocks until every request has ended.
@@ -75,6 +76,7 @@ pub fn send(setting: &Setting, requests: Vec<Request>, clock: Clock) -> anyhow::
         nodes: Result::from_iter((0..setting.network.nodes.len()).map(connect))?,
         longest_backoffs: phases.map(|it| micros(it.traffic.retry_s)).collect(),
         give_up_at: micros(setting.workload.duration_s()) + LAST_TRIES_WITHIN,
+        pauses: setting.plan.options.pausing_clients,
     });
     let used_s = || cpu_s(std::process::id()).unwrap_or(0.0);
     runtime.block_on(async {
@@ -150,7 +152,7 @@ impl Clients {
             .await?;
         while let Some((index, answer)) = answers.next().await? {
             let place = places[index];
-            if let Ok(answer) = &answer {
+            if let Some(answer) = answer.as_ref().ok().filter(|_| self.pauses) {
                 client.pause_if_refused(answer, retried > 0);
             }
             delivery.fates[place] = match answer {

@@ -45,7 +45,7 @@ pub fn load_of(setting: &Setting, host: usize, site: &Site) -> Load {
             && !setting.plan.hosts[host].nodes.is_empty(),
         habits: Habits {
             marks_retries: !setting.plan.options.unmarked_retries,
-            pauses: !setting.plan.options.unmarked_retries,
+            pauses: setting.plan.options.pausing_clients,
             hedges: setting.plan.options.hedging_clients,
         },
     }

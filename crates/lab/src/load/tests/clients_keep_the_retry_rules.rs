@@ -96,8 +96,7 @@ fn run(
             purses: Mutex::default(),
         },
     );
-    // The stand-in counts each payment's tries, so all must reach it.
-    (load.habits.hedges, load.habits.pauses) = (hedges, false);
+    load.habits.hedges = hedges;
     load.urls.fill(listener.local_addr().unwrap().to_string());
     runtime.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
     load.run(Clock::starting_at(unix_ms() - late_ms)).unwrap()
