@@ -38,6 +38,8 @@ type Chain struct {
 	buckets  buckets
 	frozen   frozen
 	accounts accounts
+	// Empty before protocol 4.
+	lastFreezes lastFreezes
 }
 
 // carried is a payment in a ledger, with the firm whose lane it is in.
@@ -65,7 +67,8 @@ var (
 // NewChain checks the genesis against the network's hash, and makes ledger 0.
 func NewChain(network Hash, genesis []byte, chunks [][]byte) (*Chain, error) {
 	c := &Chain{Network: network, Applied: map[Hash]*Applied{}, Edits: Edits{Motions: Motions{}}, PassedOver: map[Hash][]Rejection{},
-		spentIn: map[uint64]uint64{}, unspent: map[uint16]uint64{}, lanes: lanes{}, buckets: buckets{}, frozen: frozen{}, accounts: accounts{}}
+		spentIn: map[uint64]uint64{}, unspent: map[uint16]uint64{}, lanes: lanes{}, buckets: buckets{}, frozen: frozen{}, accounts: accounts{},
+		lastFreezes: lastFreezes{}}
 	g := &c.Genesis
 	if HashBytes("genesis", genesis) != network || Decode(genesis, g) != nil || len(chunks) != len(g.Chunks) || !g.Map.wellFormed() {
 		return nil, errors.New("the genesis is not the network's, or not well formed")
@@ -249,6 +252,7 @@ func (c *Chain) header(parent Header, ledger *Ledger) (Header, error) {
 	for _, p := range c.Payments[n] {
 		leaves = append(leaves, H("merkle-leaf", p.ID, p.FirstOutput))
 	}
+	c.lastFreezes.begin(c.Rulebooks[n-1], c.Rulebooks[n], c.CloseTimeOf(ledger.Value))
 	state, err := c.state(n)
 	trustMap := parent.TrustMap
 	if c.Maps[n] != c.Maps[n-1] {
@@ -274,7 +278,7 @@ func (c *Chain) state(n uint64) (Hash, error) {
 	for _, p := range c.pages {
 		pages = append(pages, c.pageHash(p))
 	}
-	parts := []any{holdings(HashBytes("spent", EndToEnd(pages)), c.Accounts[n]), c.Supplies[n], c.lanes.inOrder(), c.Edits.hash()}
+	parts := []any{holdings(c.lastFreezes.with(HashBytes("spent", EndToEnd(pages))), c.Accounts[n]), c.Supplies[n], c.lanes.inOrder(), c.Edits.hash()}
 	if len(c.buckets) > 0 || len(c.frozen) > 0 {
 		parts = append(parts, c.buckets.inOrder())
 	}

@@ -84,6 +84,7 @@ func (l *closing) take(next carried, id Hash) {
 	before := len(l.events)
 	l.count++
 	l.frozen.apply(next.Payment)
+	l.lastFreezes.note(next.Payment, l.rules, l.closeTime)
 	for _, input := range next.Inputs {
 		l.spend(input, l.sequence)
 	}

@@ -88,3 +88,41 @@ func (f frozen) inOrder() (hashes []frozenHash) {
 	}
 	return hashes
 }
+
+// From this version on, the state has the close time of each asset's last freeze: section 8.
+const guardsProtocol = 4
+
+type lastFreezes map[uint16]uint64
+
+func (f lastFreezes) note(p *Payment, rules *Rulebook, closeTime uint64) {
+	_, orders := p.extension()
+	for _, order := range orders {
+		if order.Frozen == 1 && rules.Charter.Protocol >= guardsProtocol {
+			f[order.Asset] = closeTime
+		}
+	}
+}
+
+// begin counts the ledger that enacts that version as a freeze in every asset that can have one.
+func (f lastFreezes) begin(before, after *Rulebook, closeTime uint64) {
+	for id, asset := range after.Assets {
+		if before.Charter.Protocol < guardsProtocol && after.Charter.Protocol >= guardsProtocol && asset.Decimals >= freezable {
+			f[uint16(id)] = closeTime
+		}
+	}
+}
+
+func (f lastFreezes) with(spent Hash) Hash {
+	if len(f) == 0 {
+		return spent
+	}
+	type entry struct {
+		Asset     uint16
+		CloseTime uint64
+	}
+	var entries []entry
+	for _, asset := range slices.Sorted(maps.Keys(f)) {
+		entries = append(entries, entry{asset, f[asset]})
+	}
+	return H("last-freezes", spent, entries)
+}

@@ -47,7 +47,7 @@ request = RemittanceRequest(from_="maria", firm=payee_firm, to="+254700000001", 
 assert create_remittance.sync(client=gateway, body=request, idempotency_key="python", wait_ms=60_000).received_amount == "500.00"
 [found] = list_payments.sync(client=gateway, search="python", status=PaymentStatus.CONFIRMED).payments
 assert found.ivms101.originator.originator_person[0].natural_person == originator.natural_person
-assert found.id in get_statement.sync("maria", client=gateway, asset="USD", first_day="2000-01-01", last_day="2099-01-01")
+assert found.id.removeprefix("pay_") in get_statement.sync("maria", client=gateway, asset="USD", first_day="2000-01-01", last_day="2099-01-01")
 assert replay_webhooks.sync(client=gateway, body=ReplayRequest(since_ms=0)).count == 0  # A devnet has no webhook.
 
 payroll = File(payload=io.BytesIO(f"to,firm,amount\n+254700000001,{payee_firm},1\nnobody,{payee_firm},2".encode()))
