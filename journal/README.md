@@ -794,7 +794,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1622](bug-1622-an-old-restart-locked-a-new-wallet.md) | An old restart locked a new wallet |
 | [1623](bug-1623-hopeless-receipts-hold-up-others.md) | Receipts that nobody can seal hold up other old receipts (open) |
 | [1640](bug-1640-a-new-schema-began-second-books.md) | A new schema made the gateway begin second books |
-| [1641](bug-1641-a-plain-note-is-taken-for-an-amount.md) | A payout's file is refused for a plain note before an amount |
+| [1641](bug-1641-a-plain-note-is-taken-for-an-amount.md) | A payout's file is refused for a plain note before an amount (a limit) |
 | [1642](bug-1642-two-requests-at-once-mislead-an-erasure.md) | After two requests at once, an erasure wipes another customer's entries (open) |
 | [1643](bug-1643-a-silent-node-stops-a-sweep.md) | On nodes that forget, a sweep fails while one listed node is down (open) |
 | [1644](bug-1644-tables-without-comments-are-called-foreign.md) | The books' own tables are called foreign once their comments are gone |

@@ -10,7 +10,9 @@
 
 **What that left.** Any other word was read as the beginning of a note, so `Rs 1,200.00` still paid 200.00. Guessing by a word's shape also refused plain notes ([bug 1641](bug-1641-a-plain-note-is-taken-for-an-amount.md)).
 
-**The second fix** is a list, in `payouts/currencies.rs`: Unicode's currency symbols, ISO 4217's codes, and about ninety local abbreviations and names. The word next to the digits counts, so `salary Rs 1,200.00` is caught too. An amount such as `050.00` is doubted after any text.
-Doubting every word was not taken, since ordinary files have `week 1,900.00`. So `pay 1,200.00` still reads as the note `pay 1` and 200.00, as does a currency's name that the list lacks.
+**The second fix** was a list of currencies: Unicode's symbols, ISO 4217's codes, and about ninety local names. An independent test found that it paid wrong amounts which had been refused before.
+`1,200/month` and `1,200USDT` ordered 1.00, `12,50 rent` 12.00, and `USDT 1,200.00` 200.00. `S/ 1,200.00`, `1'200,50` and `pay 1,200.00` were still misread. Whatever the list lacked was paid, and no such list is complete.
 
-**The test** is "beside the name of any currency" in `tests/gateway/payout_files.test.js`, which failed before.
+**The third fix** deletes the list. If the digits at a comma can be a number's thousands or cents, the row is refused, whatever stands beside them. The only exceptions are shapes in which no amount ends: an ordinal, a percentage and a date. So what the rule does not know is refused. The price is quotes around `week 1` before `900.00`.
+
+**The tests** are the tables in `payouts/doubts.rs`, and `tests/gateway/split_amounts.test.js`, which failed before.

@@ -8,7 +8,10 @@
 
 A later independent test found the same after an amount: `ana,1500,13th month salary` was refused, since any text could follow what looked like cents.
 
-**The fix.** On both sides, only marks or a word from [the list of currencies](bug-1543-a-currency-hid-a-split-amount.md) make digits a part of an amount. A phone number is none.
-`ana,950,120 hours` stays refused. It has the shape of `ana,1,200 bonus`, which would pay a thousandth of its amount.
+**What was tried.** Only a word from a list of currencies made digits a part of an amount. An independent test found that this [paid wrong amounts](bug-1543-a-currency-hid-a-split-amount.md).
 
-**The tests** are the two named "needs no quotes" in `tests/gateway/payout_files.test.js`, which failed before.
+**What is mended.** After an amount, a note that begins with an ordinal, a percentage or a date needs no quotes.
+
+**The rest is a limit.** `Unit 4,200.00` has the shape of `USDT 4,200.00`, and `900,2 weeks` that of `12,5 rent`. A wrong payment is worse than a refusal, so they need quotes.
+
+**The tests** are in `tests/gateway/payout_files.test.js` and `payouts/doubts.rs`.

@@ -53,8 +53,8 @@ test("a file that has only one reading is paid", async () => {
     'to,amount,reference\nana,1200,"17"\nben,12.50,18\n',
     "to,amount,reference,note\nana,1200,20270041,\nben,12.5000,,\n",
     "to,amount,note\nana,1200,160 hours\nben,12.50,2 hours\n",
-    'to,note,amount\nana,"1",200.00\nben,week 1,900.00\nana,20270041,100.00\nben,17,12.50\n',
-    "to,reference,amount\nana,r1,200.00\nben,#2,900.00\nana,May 1,100.00\nben,US$,12.50\n",
+    'to,note,amount\nana,"1",200.00\nben,"week 1",900.00\nana,20270041,100.00\nben,17,12.50\n',
+    'to,reference,amount\nana,r1,1100.00\nana,"May 1",100.00\nben,US$,12.50\n',
     "to;amount;reference\nana;1200;17\nben;12.50;18\n",
     'to,amount,note\nana,1200.000,"May, June\n"\nben,12.50,""\n',
   ]) {
@@ -79,8 +79,8 @@ test("an amount that a comma splits is refused beside the name of any currency",
   }
 });
 
-test("a note that begins with a digit needs no quotes after an amount", async () => {
-  const notes = ["13th month salary", "1st instalment", "01/2027", "50% advance", "100% bonus", "2 weeks", "1.5 days", "15.01.2027", "01-2027", "001/2027", "3 x rent"];
+test("a note that begins with an ordinal, a percentage or a date needs no quotes after an amount", async () => {
+  const notes = ["13th month salary", "1st instalment", "01/2027", "50% advance", "100% bonus", "15.01.2027", "01-2027"];
   for (const [each, end] of [[1500, ""], [900, ""], [900, ","]]) {
     const { amount, message } = await order(["to,amount,note", ...notes.map((note) => `ana,${each},${note}${end}`)].join("\r\n"));
     assert.equal(amount, `${each * notes.length}.00`, message);
@@ -99,9 +99,9 @@ test("a note that resembles the start of an amount is paid if it has quotes", { 
   assert.equal((await order(withNotes((note) => `"${note}"`))).amount, "1050.00");
 });
 
-test("a note such as `Unit 4` needs no quotes before an amount", { timeout: 120_000 }, async () => {
-  const { amount, message } = await order(withNotes((note) => note));
-  assert.equal(amount, "1050.00", message);
+test("without quotes such a note is refused, and the error asks for them", { timeout: 120_000 }, async () => {
+  const { message } = await order(withNotes((note) => note));
+  assert.match(message, /^line 2: .* put quotes around "Unit 4".* Also bad: line 3, 4, 5$/);
 });
 
 test("uploads that state no length, and stall, hold up no other payout", { timeout: 90_000 }, async (t) => {

@@ -14,7 +14,6 @@
 //! | `window` | Says how many rows may be under way without delaying other payments |
 //! | `results` | Lists the rows with what became of them |
 
-mod currencies;
 mod customers;
 mod delays;
 mod doubts;

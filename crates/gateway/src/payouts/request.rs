@@ -130,7 +130,7 @@ impl<'a> Reading<'a> {
         let (assets, [payee_asset]) = (self.payouts.books.assets(), row.cells_at([payee_asset]));
         let of_amount = |place: Option<usize>, code| {
             let decimals = assets.decimals(assets.id(code).ok()?);
-            doubts::of_amount(sheet, row, place?, code, decimals)
+            doubts::of_amount(sheet, row, place?, decimals)
         };
         let doubt = of_amount(amount, &self.file.terms.asset)
             .or_else(|| of_amount(min_received, payee_asset))
