@@ -16,7 +16,7 @@ pub(crate) struct TokenMarks {
     in_data: PathBuf,
     /// For when the data folder is lost. They lie beside the configuration and the vote mark, where the node may write.
     copies: Vec<PathBuf>,
-    /// The opposite of the others.
+    /// The opposite of the others. It counts only if the node can remove it.
     open: Option<PathBuf>,
     /// The node has nothing but its configuration, which does not say whether it required tokens on the machine that it has lost.
     is_in_doubt: bool,
@@ -32,7 +32,7 @@ impl TokenMarks {
         let store = fs::read_dir(DataFolder::store_in(&config.data));
         let is_known_here = store.is_ok_and(|mut files| files.next().is_some())
             || config.own_vote_mark(key).exists()
-            || open.as_ref().is_none_or(|it| it.exists());
+            || open.as_deref().is_none_or(is_revocable);
         TokenMarks {
             in_data: folder.tokens_mark(),
             copies: beside_config.chain([beside_vote_mark]).collect(),
@@ -83,6 +83,11 @@ impl TokenMarks {
         }
         write(&self.in_data, text)
     }
+}
+
+/// Whether the mark is there, and the first token would have removed it. Only trying shows that, and a crash meanwhile closes the API.
+fn is_revocable(open: &Path) -> bool {
+    fs::remove_file(open).is_ok() && write(open, "").is_ok()
 }
 
 fn write(mark: &Path, text: &str) -> io::Result<()> {
