@@ -11,4 +11,7 @@
 **The second fix.** An empty key still ended `rejected`, and a slow clock hid the stall. A node now also counts as stalled if another shows seals for a ledger that closed 10 s after its last, which no liar can do.
 Its list then gives way to an empty one, if no other node lists anything. And its clean history gives way to as many later, partial ones as a failure needs witnesses, as in `trellis wallet` ([bug 1721](bug-1721-a-left-out-node-hid-an-old-restart.md)). That last case was not staged.
 
-**The tests** are in `tests/wallets/a_wallet_moves_on_from_a_stalled_node.test.js`, and all failed before their fixes.
+**The third fix.** An independent test found that a second stalled node, such as the same firm's watcher, counted as one that lists something, so an empty key ended `rejected` again.
+Nodes with no later ledger are now passed over, if as many have a later one as a failure needs witnesses. With fewer, one liar could call a key empty whenever the network stalls.
+
+**The tests** are in `tests/wallets/a_wallet_moves_on_from_a_stalled_node.test.js` and `two_stalled_nodes_hide_no_empty_key.test.js`, and all failed before their fixes.

@@ -135,9 +135,11 @@ export class History {
     const differs = ({ oldest }: T) => oldest[0]?.number !== best.oldest[0]?.number;
     const listing = later.find((it) => isClean(it) && it.oldest.length > 0 && differs(it));
     if (listing && best.oldest.length === 0) return [{ ...best, oldest: listing.oldest }, ...others];
-    // One node's word that there is nothing will do only if no other contradicts it.
-    const isEmpty = later.some(isClean) && others.every((it) => it.oldest.length === 0 && differs(it));
-    const isOutweighed = later.length >= this.network.notary.witnesses && !later.some(isClean);
+    const areWitnesses = later.length >= this.network.notary.witnesses;
+    // One node's word that there is nothing will do only if no other contradicts it. Witnesses outweigh all that are stalled.
+    const isEmpty =
+      later.some(isClean) && (areWitnesses ? later : others).every((it) => it.oldest.length === 0 && differs(it));
+    const isOutweighed = areWitnesses && !later.some(isClean);
     const isDoubted = isClean(best) && (listing || isEmpty || isOutweighed);
     if (!isDoubted || !(await this.#isStalled(best, later))) return [best, ...others];
     this.network.nodes.prefer((listing ?? later[0]!).url);
