@@ -14,4 +14,7 @@ A TLS connector of our own could check revocation lists, but sqlx takes none.
 
 **1832.** rustls reads only certificates of version 3, and OpenSSL 3.0 makes version 1 unless it is given an extension. The error offered `sslrootcert`, which does not help. It now says how to sign the certificate again.
 
-**The tests** are in `tests/gateway/no_laxer_than_psql.test.js`, and failed before the fixes.
+**The second fix.** An independent test found two set-ups that psql takes and the first fix broke. `PGREQUIRESSL=1` demanded TLS on a Unix socket, so a mode from the environment now has no effect there.
+And with `sslmode=require`, a missing file in `PGSSLROOTCERT` gave only "No such file or directory". The error now names the file and its source. The gateway still does not go on unverified, as psql does.
+
+**The tests** are in `tests/gateway/no_laxer_than_psql.test.js` and `tls_refusals_name_their_cause.test.js`, and failed before the fixes.

@@ -55,7 +55,9 @@ test("sslrootcert is passed over where there is no TLS by nature or by choice, a
   if (user.uid) await chown(sockets, user.uid, user.gid);
   const { port } = await startPostgres(site, "plain", [`unix_socket_directories=${sockets}`]);
   const [socket, tcp] = [`postgres:///absent?user=trellis&port=${port}&host=${sockets}&`, `postgres://trellis@127.0.0.1:${port}/absent?`];
-  for (const root of ["sslrootcert=ca.pem", "sslrootcert=system"]) {
+  const authority = join(site.folder, "ca.pem");
+  await writeFile(authority, "");
+  for (const root of [`sslrootcert=${authority}`, "sslrootcert=system"]) {
     for (const url of [socket, `${tcp}sslmode=disable&`, `${tcp}sslmode=allow&`]) assert.match(await connect("plain-gateway", url + root), REACHED, url + root);
     for (const url of [`${socket}sslmode=require&`, tcp]) assert.match(await connect("plain-gateway", url + root), /does not support TLS/, url + root);
     for (const PGSSLMODE of ["disable", "allow"]) {

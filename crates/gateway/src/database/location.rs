@@ -21,7 +21,7 @@ pub fn is_url(location: &str) -> bool {
 /// The errors do not repeat `location`, which may hold a password.
 pub fn check(location: &str) -> Result<()> {
     if is_url(location) {
-        return servers(location).map(drop);
+        return secured(location).map(drop);
     }
     let path = Path::new(location);
     let name = path.file_name().unwrap_or_default().to_string_lossy();
@@ -38,6 +38,11 @@ pub fn check(location: &str) -> Result<()> {
 
 /// One for each host in the URL, as in `postgres://user@db-1,db-2:5433/name`.
 pub fn servers(location: &str) -> Result<Vec<PgConnectOptions>> {
+    let all = secured(location)?.into_iter();
+    all.map(tls::Secured::for_connecting).collect()
+}
+
+fn secured(location: &str) -> Result<Vec<tls::Secured>> {
     let start = location.find("://").map_or(0, |place| place + 3);
     let end = location[start..]
         .find(['/', '?'])
@@ -55,7 +60,7 @@ pub fn servers(location: &str) -> Result<Vec<PgConnectOptions>> {
         .collect()
 }
 
-fn server(location: &str) -> Result<PgConnectOptions> {
+fn server(location: &str) -> Result<tls::Secured> {
     if !location.starts_with("postgres://") && !location.starts_with("postgresql://") {
         return Err(unfit("a URL must begin with postgres://"));
     }
@@ -123,7 +128,7 @@ mod tests {
             ("postgres://db.invalid/books?sslrootcert=ca", "VerifyFull"),
             ("postgres://[::1]/books?sslrootcert=system", "VerifyFull"),
         ] {
-            let found = server(url).unwrap().get_ssl_mode();
+            let found = server(url).unwrap().server.get_ssl_mode();
             assert_eq!(format!("{found:?}"), mode, "{url}");
         }
     }

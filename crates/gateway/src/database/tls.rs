@@ -3,6 +3,7 @@
 
 use std::env::{home_dir, var_os};
 use std::ffi::OsString;
+use std::fs::File;
 use std::net::IpAddr;
 use std::path::PathBuf;
 
@@ -26,11 +27,33 @@ const DEMANDS: [(&str, &[&str]); 6] = [
 enum Authority {
     /// Those that the system trusts. They sign for anyone, so only the name proves something.
     System,
-    File(PathBuf),
+    /// With what names it.
+    File(PathBuf, &'static str),
+}
+
+/// A server's settings. Only a command that connects needs the authority's file.
+pub struct Secured {
+    pub server: PgConnectOptions,
+    file: Option<(PathBuf, &'static str)>,
+}
+
+impl Secured {
+    /// sqlx would not say which file it cannot read.
+    pub fn for_connecting(self) -> Result<PgConnectOptions> {
+        if let Some((file, source)) = self.file {
+            File::open(&file).map_err(|error| {
+                DatabaseError::Unfit(format!(
+                    "cannot read the authority {}, from {source}: {error}; put its certificate there, or name another file",
+                    file.display()
+                ))
+            })?;
+        }
+        Ok(self.server)
+    }
 }
 
 /// Beyond this machine it insists on a certificate for the host's name, unless the URL has an `sslmode`.
-pub fn secure(server: PgConnectOptions, url: &Url) -> Result<PgConnectOptions> {
+pub fn secure(server: PgConnectOptions, url: &Url) -> Result<Secured> {
     refuse_demands()?;
     let in_url = parameter(url, &["sslrootcert", "ssl-root-cert", "ssl-ca"]);
     let is_socket = server.get_socket().is_some() || server.get_host().starts_with('/');
@@ -41,30 +64,35 @@ pub fn secure(server: PgConnectOptions, url: &Url) -> Result<PgConnectOptions> {
     let mode = match parameter(url, &["sslmode", "ssl-mode"]) {
         Some(_) => server.get_ssl_mode(),
         None if !is_local => VerifyFull,
+        // PostgreSQL offers no TLS there, so the environment's mode is meant for other servers.
+        None if is_socket => Prefer,
         None => match mode_in_environment()? {
             // It must not undo what the URL asks for.
             Disable | Allow if in_url.is_some() => Prefer,
             mode => mode,
         },
     };
-    Ok(match (mode, authority(in_url)) {
+    let mut file = None;
+    let server = match (mode, authority(in_url)) {
         (Disable | Allow, _) | (Prefer | Require, None) => server.ssl_mode(mode),
         // PostgreSQL offers no TLS there.
         (Prefer, _) if is_socket => server.ssl_mode(mode),
-        (_, Some(Authority::File(file))) => {
+        (_, Some(Authority::File(path, source))) => {
             refuse_revocation_lists()?;
             let mode = if matches!(mode, VerifyFull) {
                 mode
             } else {
                 VerifyCa
             };
-            server.ssl_mode(mode).ssl_root_cert(file)
+            file = Some((path.clone(), source));
+            server.ssl_mode(mode).ssl_root_cert(path)
         }
         (_, Some(Authority::System) | None) => {
             refuse_revocation_lists()?;
             (server.ssl_mode(VerifyFull)).ssl_root_cert_from_pem(system_authorities())
         }
-    })
+    };
+    Ok(Secured { server, file })
 }
 
 /// The last one counts.
@@ -97,13 +125,17 @@ fn mode_in_environment() -> Result<PgSslMode> {
 
 /// The first that is named is the only one.
 fn authority(in_url: Option<OsString>) -> Option<Authority> {
+    let source = match in_url {
+        Some(_) => "sslrootcert in the URL",
+        None => "PGSSLROOTCERT",
+    };
     match in_url
         .or(variable("PGSSLROOTCERT"))
         .filter(|it| !it.is_empty())
     {
         Some(name) if name == "system" => Some(Authority::System),
-        Some(file) => Some(Authority::File(file.into())),
-        None => in_home("root.crt").map(Authority::File),
+        Some(file) => Some(Authority::File(file.into(), source)),
+        None => in_home("root.crt").map(|it| Authority::File(it, "the home folder")),
     }
 }
 
