@@ -1,7 +1,7 @@
 //! A remittance that names the wrong beneficiary is declined, so a partner could find a name by trying a list of them. It
 //! therefore gets only a few wrong names for each customer in a day. Each gateway counts in memory, by itself.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 
 use parking_lot::Mutex;
@@ -20,23 +20,23 @@ pub struct Guesses {
 
 impl Guesses {
     /// Whether the partner may learn if any of a beneficiary's `names` is right. Each comes with whether it is. There must be
-    /// room for all new ones to be wrong, or this answer would itself tell.
+    /// room for all new ones to be wrong, or this answer would itself tell. Those beside a right one are not counted, since the
+    /// partner does not learn that they are wrong.
     pub fn admit(&self, day: u64, customer: &str, names: &[(String, bool)]) -> bool {
         let counter = (self.hasher.hash_one(customer) % COUNTERS) as u32;
         let mut all = self.wrong.lock();
         if all.0 != day {
             *all = (day, HashMap::new());
         }
-        let hash =
-            |(name, is_right): &(String, bool)| (self.hasher.hash_one(name) as u32, *is_right);
-        let mut new = HashMap::<_, _>::from_iter(names.iter().map(hash));
+        let hash = |(name, _): &(String, bool)| self.hasher.hash_one(name) as u32;
+        let mut new = HashSet::<_>::from_iter(names.iter().map(hash));
         let known = all.1.get(&counter).map_or(&[][..], Vec::as_slice);
-        new.retain(|hash, _| !known.contains(hash));
+        new.retain(|hash| !known.contains(hash));
         if known.len() + new.len() > MOST_WRONG {
             return false;
         }
-        for (hash, _) in new.into_iter().filter(|(_, is_right)| !is_right) {
-            all.1.entry(counter).or_default().push(hash);
+        if !new.is_empty() && !names.iter().any(|(_, is_right)| *is_right) {
+            all.1.entry(counter).or_default().extend(new);
         }
         true
     }
@@ -62,13 +62,21 @@ mod tests {
     }
 
     #[test]
-    fn each_wrong_alias_counts_once_also_beside_the_right_name() {
+    fn each_wrong_alias_counts_once_and_needs_room_also_beside_the_right_name() {
         let guesses = Guesses::default();
         let admit = |names: &str| {
             let names = Vec::from_iter(names.chars().map(|it| (it.into(), it == 'R')));
             guesses.admit(1, "ann", &names)
         };
-        let tries = ["Rabcdefghij", "Rabcde", "Rabcde", "Rfghi", "ijk", "R"];
-        assert_eq!(tries.map(admit), [false, true, true, true, false, true]);
+        let tries = ["Rabcdefghij", "abcde", "abcde", "fghi", "ijk", "Rj", "R"];
+        let admitted = [false, true, true, true, false, false, true];
+        assert_eq!(tries.map(admit), admitted);
+    }
+
+    #[test]
+    fn a_second_form_beside_the_right_name_uses_up_no_guess() {
+        let guesses = Guesses::default();
+        let admit = |it| guesses.admit(1, "ann", &[("Ann".into(), true), (format!("{it}"), false)]);
+        assert!((0..99).all(admit));
     }
 }
