@@ -47,3 +47,32 @@ It collapses at the same step as at full size, and only with the cap. It is not 
 **The way out fills first.** The median node sends about what it receives, but sending is uneven, and comes in bursts. At the step before the collapse, the busiest sender was at 39 of its 40 Mbit/s,
 and the median node's bytes waited six times as long to leave as to arrive. Without the cap, the step of 7,500 needs up to 45 out, and only 37 in.
 The way in comes second: the nodes that then fell behind waited longer for that direction.
+
+## With one copy of each append
+
+The same command ran three times for each of two builds, in turn, on a virtual machine with 32 EPYC cores (family 25) that ran nothing else. *Before* is `d9ba216e`, which is `c65f484a` with the cap.
+*After* is `7a79deb4`, with [one copy of each append](one-copy-of-an-append.md) and that day's other changes. The later lab drove both, by `--node-program` and `--gateway-program`.
+Cells are the median and the range. A wait of 30 s is an order that was given up. No run had a violation.
+
+The host withheld 9 to 19% of the machine in the first run before, and at most 1% in the others. That run is the worst end of most ranges before.
+
+| Real rate | Build | Remittance p50, s | Its p99 | Half, 90% had a ledger, ms | The last | Median outer node, Mbit/s in, out | The most that one sent | Bytes in for an order |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1,000 | Before | 1.49 (1.47 to 4.73) | 1.96 (1.87 to 6.50) | 580, 616 | 653 (642 to 5,573) | 15, 15 | 22 (20 to 22) | 1,926 (1,723 to 1,928) |
+| | After | 1.33 (1.32 to 1.38) | 1.74 (1.69 to 1.78) | 527, 560 | 577 (573 to 584) | 8, 7 | 10 (10 to 11) | 1,023 (1,003 to 1,030) |
+| 2,000 | Before | 2.67 (2.56 to 6.88) | 4.00 (3.78 to 30) | 702, 756 | 801 (795 to 12,422) | 28, 27 | 36 (31 to 38) | 1,801 (1,311 to 1,813) |
+| | After | 1.64 (1.62 to 1.76) | 2.25 (2.25 to 2.72) | 581, 625 | 651 (642 to 657) | 13, 12 | 17 (17 to 18) | 816 (805 to 838) |
+| 3,000 | Before | 6.39 (5.90 to 30) | **30** in all | 807, 854 | **7,676** (1,977 to 32,871) | 34, 34 | 40 (40 to 43) | Fell behind |
+| | After | 2.09 (2.06 to 2.55) | **3.12** (2.88 to 3.99) | 635, 677 | **720** (717 to 720) | 17, 17 | 26 (24 to 27) | 737 (719 to 765) |
+| 4,000 | Before | 26 (25 to 30) | **30** in all | 854, 1,807 | **34,909** (26,235 to 46,925) | 36, 35 | 40 (40 to 45) | Fell behind |
+| | After | 2.94 (2.85 to 3.50) | **4.05** (4.05 to 5.38) | 719, 783 | **807** (804 to 845) | 22, 21 | 33 (31 to 37) | 689 (659 to 695) |
+
+So the busiest sender has 8 to 22% of its link to spare at the step that stands for 10,000 a second. **Twice that rate would not fit.**
+The runs before refine the finding above: the way out fills first, but at 3,000 and 4,000 the node that was most often last waited for the way *in*, in every run.
+
+**Where the time goes now,** at 4,000 a second, in medians:
+
+- Distance allows 0.46 s. A ledger takes 0.72 s to reach half the nodes, and a remittance 2.94 s, so most of the wait is outside agreement. Bytes wait 1 ms to come in, and 16 ms to go out.
+- Ledgers fall from 3.0 a second at 1,000 to 1.1, on a machine that is 18% idle. That is probably 137 nodes sharing it: at full size there were 4.2 at 10,000.
+- A refusal takes 4.83 s, with a p99 of 6.33 (6.01 to 8.44). A payment within a firm has a p99 of 5.66 s (5.60 to 8.30), and a payout's row 8.20 (8.09 to 8.59).
+- An outer node spends 19 µs on an order. The largest firm spends 1,014 µs in its gateway and 1,258 in PostgreSQL on each of its own. **The gateway got no cheaper:** at 2,000 a second it took 1,745 µs (1,598 to 1,751), against 1,565 (1,540 to 1,623) before.

@@ -46,8 +46,9 @@ and a loser rests eight times as long as its download took, unless the books sta
 
 ## What it gained and cost
 
-`trellis-lab run --network networks/small.toml --workload workloads/scheme.toml --rate 0.02 --time 0.2`, with 2,000 to 4,000 customers, is 400 orders a second. It ran once for each build, on four cores of a crowded machine, where remittances took 3 to 6 s.
-A node's lanes received **1,440 bytes for an order before, and 647 after.** The gain is over half since the old gateways also sent appends again. Appends are small at that rate, so neither figure is that of full size.
+**With all 137 nodes and capped links, the collapse is gone at the rates that were tried.** In three runs each, an outer node received 805 to 838 bytes for an order at 2,000 a second, against 1,801 and 1,813 before in the two undisturbed runs.
+At 3,000 a second a remittance's p99 was 3.1 s (2.9 to 4.0), against over 30 s. [Full links on one machine](full-links-on-one-machine.md#with-one-copy-of-each-append) has the method and the table.
+Those builds differ in more than this change. One earlier run of this change alone, on `small.toml` at 400 orders a second and a crowded machine, gave 1,440 bytes before and 647 after.
 
 The costs in waiting are from the simulator, with seven firms and 100 appends (`one_copy_of_an_append_is_enough.rs`). Each is the slowest append, against a gateway that prefers the faulty node least, for two seeds. Among honest nodes, none of 400 appends got a second copy.
 
