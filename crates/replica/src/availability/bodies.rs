@@ -220,9 +220,7 @@ impl Availability {
             }
             let open = self.slots.get_mut(&want.slot);
             let Some(body) = open.and_then(|it| it.bodies.get_mut(&want.value)) else {
-                let is_made_up =
-                    leader.is_none() && !want.is_past && cx.are_mere_liars(want.holders);
-                if can_afford && !is_made_up {
+                if can_afford {
                     self.fetch(cx, want, Vec::new(), in_lockstep);
                 }
                 continue;

@@ -135,21 +135,17 @@ impl Consensus {
         }
     }
 
-    /// Shuns a node if `evidence`, which `from` gave rise to, is sound. The first against that node is kept.
+    /// Keeps `evidence`, which `from` gave rise to, if it is sound and the first against that node.
     pub fn weigh_evidence(&mut self, cx: &mut Context, from: &PublicKey, evidence: Evidence) {
-        let liar = evidence.liar();
+        let is_news =
+            evidence.is_contradiction() && !self.journal.evidence().contains_key(&evidence.liar());
         let holds = |view: &View| evidence.holds(view.network);
         // It has two signatures.
-        let is_proved = evidence.is_contradiction()
-            && cx.could_shun_for_longer(&liar)
+        if is_news
             && cx.charge(from, Cost::SIGNATURE, Class::Votes)
-            && cx.check_relayed(from, &liar, Relayed::Proof, holds);
-        if !is_proved {
-            return;
-        }
-        cx.shun(liar);
-        if !self.journal.evidence().contains_key(&liar) {
-            tracing::warn!(%liar, slot = evidence.slot(), "a validator contradicted itself");
+            && cx.check_relayed(from, &evidence.liar(), Relayed::Proof, holds)
+        {
+            tracing::warn!(liar = %evidence.liar(), slot = evidence.slot(), "a validator contradicted itself");
             self.journal
                 .record(JournalEntry::Evidence(Box::new(evidence)));
         }

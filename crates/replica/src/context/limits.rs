@@ -1,9 +1,5 @@
 //! The limits and timers that all components share.
 
-/// For how long a node that has contradicted itself gets little work. It may be mended under the same key, so this must end. One
-/// that goes on flooding without another contradiction is no worse than one that never made the first.
-pub(super) const SHUNNED_MS: u64 = 30_000;
-
 /// The longest that a replica with nothing to wait for sleeps.
 pub(super) const IDLE_MS: u64 = 1_000;
 

@@ -19,7 +19,6 @@ use trellis_quorum::NodeSet;
 use self::policies::carrying::Carrying;
 use self::policies::disk_shares::DiskShares;
 use self::policies::piggyback::Piggyback;
-use self::policies::shunning::Shunned;
 use crate::basics::rng::SeededRng;
 use crate::durable::disk::Disk;
 use crate::scheduling::Shares;
@@ -51,7 +50,6 @@ struct Outbox {
     is_busy: bool,
     disk_shares: DiskShares,
     carrying: Carrying,
-    shunned: Shunned,
 }
 
 impl<'a> Deref for Context<'a> {

@@ -9,7 +9,6 @@ use super::limits::{BUSY_LATENESS_US, IDLE_MS};
 use super::policies::carrying::Carrying;
 use super::policies::disk_shares::DiskShares;
 use super::policies::piggyback::Piggyback;
-use super::policies::shunning::Shunned;
 use super::view::View;
 use super::{Context, Outbox};
 use crate::basics::rng::SeededRng;
@@ -69,7 +68,6 @@ impl Shared {
                 is_busy: false,
                 disk_shares: DiskShares::default(),
                 carrying: Carrying::default(),
-                shunned: Shunned::default(),
             },
             counters: Counters::default(),
             now,

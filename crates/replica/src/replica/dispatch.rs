@@ -78,9 +78,6 @@ impl Replica {
         if !cx.charge(&from, Cost::of(&message), Class::of(&message)) {
             return Ok(());
         }
-        let Some(message) = cx.unless_shunned(&from, message) else {
-            return Ok(());
-        };
         let ledgers = match message {
             Message::WantLaterEdits { tip } => later_changes_of_keys(cx, &from, tip),
             _ => ledgers_named_by(&message, cx.window()),

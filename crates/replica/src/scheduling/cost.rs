@@ -55,9 +55,6 @@ impl Cost {
     pub const DROPPED: Cost = Cost(10 * LOOK_UP_US);
     /// What no honest node sends, and nobody can make it send, costs two seconds of its errands.
     pub const LIE: Cost = Cost(50_000);
-    /// Each errand of a node that was lately caught lying costs it this much on top. That leaves it 20 a second, which is
-    /// enough to start and catch up on if it has been mended.
-    pub const LIARS_ERRAND: Cost = Cost(1_250);
     /// Storing a batch and acknowledging it. Its bytes come out of its author's share of the disk.
     pub const BATCH: Cost = Cost(2 * MESSAGE_US);
 

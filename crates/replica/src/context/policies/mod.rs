@@ -4,4 +4,3 @@ pub(super) mod carrying;
 pub(super) mod charging;
 pub(super) mod disk_shares;
 pub(super) mod piggyback;
-pub(super) mod shunning;
