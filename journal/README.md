@@ -823,7 +823,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1781](bug-1781-a-new-name-settled-a-contested-number.md) | A new name settled a contested number |
 | [1782](bug-1782-a-starved-copy-cannot-quote.md) | A desk's copy beside a busy gateway cannot quote (open) |
 | [1810](bug-1810-a-credit-was-held-for-details-that-had-come.md) | A credit was held for lost details that had just come back |
-| [1811](bug-1811-a-double-click-or-a-reload-acted-twice.md) | A double click or a reload in the back office did a second thing |
+| [1811](bug-1811-a-double-click-or-a-reload-acted-twice.md) | A double click or a reload in the back office did a second thing (partly open) |
 | [1812](bug-1812-an-import-took-what-a-spreadsheet-made-up.md) | An import took what a spreadsheet had made up |
 | [1813](bug-1813-three-false-answers.md) | Three false answers of the API (partly open) |
 | [1814](bug-1814-stalled-uploads-held-up-payouts.md) | Two stalled uploads held up all payouts |

@@ -6,7 +6,7 @@
 
 **The cause.** Idempotency keys make the *same* act harmless, and these were other acts. The earlier tests clicked so fast that both clicks hit one page.
 
-**The double click.** The stylesheet covers every form that posts, for a page's first second. No form can leave that out.
+**The double click.** The stylesheet keeps clicks off every button that posts, for a page's first second. No form can leave that out.
 At first that still paid twice on a busy machine, since a click can land before the stylesheet has arrived. So a form is `hidden` until the stylesheet shows it.
 
 | Not taken | Why |
@@ -25,4 +25,14 @@ A browser that blocks cookies has only its own question before it posts again.
 
 **In a stall,** only new orders and blocks were shown as waiting. `api/forms/waiting.rs` now shows every kind of decision in flight, and a treasury order with one has no form.
 
-**The test** is `tests/compliance/forms_act_once.test.js`.
+**What that left.** An independent test found three faults.
+
+| How it showed | The fix |
+| --- | --- |
+| The wait only put the other act off. Clicks 1.2 s apart ended two holds or requests, and at 1.6 s Pause also resumed | An ended row stays in its list, since the address names it. Approve, Pause and Resume each keep a place of their own |
+| A pane covered the whole form, so a click into a field and what was typed were lost | Only buttons wait |
+| A capture that waited in a stall was not shown, and Void was offered | It is shown, as is the payment of a request |
+
+**Still open.** The page that follows begins at its top. If the first was scrolled, a new row has come, or a treasury list was searched, another row's button can lie under the pointer after that second. Keeping the scroll position would take a script. This has no test.
+
+**The tests** are `tests/compliance/forms_act_once.test.js` and `tests/gateway/office_second_click.test.js`.

@@ -85,6 +85,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
         ["id,name\nx1,Ana\nTOTALS,1\n", /line 3: TOTALS may begin a row of totals/],
         ["id,name\nx1,Ana\nNULL,Ben\n", /line 3: NULL may stand for an id/],
         ["id,name\nx1,Null\nx2,#N/A\n", /line 3: #N\/A may stand for a name/],
+        ...["#NUM!", "#NULL!", "#SPILL!", "#NAME?", "#WERT!"].map((name) => [`id,name\nx1,#1 Motors!\nx2,${name}\n`, /line 3: #.* may stand for a name/]),
         ["id,accepts_remittances\nx1,maybe\n", /line 2: accepts_remittances is "maybe"/],
         [Buffer.from("id,name\nx1,López\n", "latin1"), /line 2: it is not UTF-8/],
         ["", /it is empty/],

@@ -138,6 +138,9 @@ pub struct Remittances {
     pub desk_customer: Option<String>,
     /// Makes this gateway an issuer's, which pays its partners' fundings from that customer, and takes their redemptions into it.
     pub reserve_customer: Option<String>,
+    /// The codes of the assets that it issues. With none, they are those with which the reserve has been filled.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reserve_assets: Vec<String>,
     /// The only customers that this firm's fundings may credit, and its redemptions debit. No token can add one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub treasury_customers: Vec<String>,

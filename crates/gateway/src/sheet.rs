@@ -302,7 +302,7 @@ pub fn is_word_for_total(cell: &str) -> bool {
 
 /// Whether it is what a database, a script or a formula writes where it has no value. Null and Nan are names of people.
 pub fn is_placeholder(cell: &str) -> bool {
-    const WORDS: [&str; 18] = [
+    const WORDS: [&str; 14] = [
         "NULL",
         "null",
         "(null)",
@@ -316,13 +316,12 @@ pub fn is_placeholder(cell: &str) -> bool {
         "<NA>",
         "undefined",
         "#N/A",
-        "#REF!",
-        "#VALUE!",
-        "#NAME?",
-        "#DIV/0!",
-        "#ERROR!",
+        "#GETTING_DATA",
     ];
-    WORDS.contains(&cell)
+    // Such as `#REF!` and `#NAME?`, which have other words in other languages.
+    let is_error =
+        cell.starts_with('#') && cell.ends_with(['!', '?']) && !cell.contains(char::is_lowercase);
+    is_error || WORDS.contains(&cell)
 }
 
 /// Whether it is a whole number that a program has saved as a fraction, such as `1042.0` or `1.04E15`.

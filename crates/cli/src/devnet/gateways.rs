@@ -101,6 +101,7 @@ pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
                 desk_customer: (place == DESK).then(|| CUSTOMERS[DESK].id.into()),
                 treasury_customers: vec!["float".into()],
                 reserve_customer: (place == DESK).then(|| "reserve".into()),
+                reserve_assets: Vec::new(),
                 partners: partners.clone(),
             }),
             ..Config::new(

@@ -7,6 +7,7 @@ use axum::http::Uri;
 use axum::response::Response;
 use axum::routing::{get, post};
 use maud::{Markup, html};
+use trellis_books::Id;
 
 use super::entry_pages::{entry_path, other_side, refund_cell, remarks, review_mark};
 use super::extract::{Caller, InPath, Page};
@@ -26,6 +27,9 @@ const INCOMING: &str = "/office/merchants";
 const REQUESTS: &str = "/office/merchants/requests";
 const HOLDS: &str = "/office/merchants/holds";
 const REFUSALS: &str = "/office/merchants/refusals";
+/// The ids of the rows that were ended from a list, with points between them. Each stays in its place whatever status is sought,
+/// or the next row's button would move under the pointer.
+const ENDED: &str = "ended";
 
 type Reply<T = Response> = Result<T, ApiError>;
 
@@ -52,6 +56,7 @@ pub fn routes() -> Router<Arc<Api>> {
                     "to",
                     "reference",
                     "status",
+                    ENDED,
                     "first_day",
                     "last_day",
                     "cursor",
@@ -67,6 +72,7 @@ pub fn routes() -> Router<Arc<Api>> {
                     "to",
                     "reference",
                     "status",
+                    ENDED,
                     "first_day",
                     "last_day",
                     "cursor",
@@ -206,7 +212,10 @@ fn incoming_row(payment: &IncomingPayment, viewer: &Caller) -> Markup {
 async fn requests(api: Shared, caller: Caller, uri: Uri) -> Reply {
     let (list, filter) = (
         List::new(&api, &caller, &uri)?,
-        filled::<RequestToPayFilter>(&uri)?,
+        RequestToPayFilter {
+            kept: ended(&uri, IntentKind::Request),
+            ..filled(&uri)?
+        },
     );
     let fields = html! {
         (field("Payee's id or phone", "to", &filter.to))
@@ -249,7 +258,13 @@ async fn requests(api: Shared, caller: Caller, uri: Uri) -> Reply {
 }
 
 async fn holds(api: Shared, caller: Caller, uri: Uri) -> Reply {
-    let (list, filter) = (List::new(&api, &caller, &uri)?, filled::<HoldFilter>(&uri)?);
+    let (list, filter) = (
+        List::new(&api, &caller, &uri)?,
+        HoldFilter {
+            kept: ended(&uri, IntentKind::Hold),
+            ..filled(&uri)?
+        },
+    );
     let fields = html! {
         (field("Payer's id or phone", "from", &filter.from))
         (field("Payee's id or phone", "to", &filter.to))
@@ -349,43 +364,53 @@ fn settlement(payment: &Option<PaidBy>) -> Markup {
     } }
 }
 
-/// The form of a row of the list at `path`.
-fn form<'a>(
-    api: &'a Api,
+fn ended(uri: &Uri, kind: IntentKind) -> Vec<Id> {
+    let mut fields = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    let (_, ids) = fields.find(|(name, _)| name == ENDED).unwrap_or_default();
+    Vec::from_iter(
+        ids.split('.')
+            .take(ROWS)
+            .filter_map(|it| kind.read(it).ok()),
+    )
+}
+
+/// The list at `path` as `search` had it, with the row `id` among those that are [`ENDED`].
+fn way_back(path: &str, search: &str, id: &str) -> String {
+    let (earlier, others): (Vec<_>, Vec<_>) =
+        form_urlencoded::parse(search.as_bytes()).partition(|(name, _)| name == ENDED);
+    let earlier = earlier.iter().flat_map(|(_, ids)| ids.split('.'));
+    let ids = Vec::from_iter([id].into_iter().chain(earlier).take(ROWS)).join(".");
+    let mut query = form_urlencoded::Serializer::new(String::new());
+    let query = query.extend_pairs(others).append_pair(ENDED, &ids).finish();
+    format!("{path}?{query}")
+}
+
+/// Carries out the form of a row of the list at `path`.
+async fn end(
+    api: &Api,
     caller: &Caller,
-    posted: &'a Posted,
-    path: &str,
-    search: &str,
-) -> Reply<Form<'a>> {
+    posted: &Posted,
+    (path, kind): (&str, IntentKind),
+    id: &str,
+) -> Reply {
+    let [search] = posted.read(["search"])?;
     caller.needs(Scope::Office)?;
     caller.needs(Scope::Pay)?;
-    let back = format!("{path}?{search}").parse::<Uri>();
-    let back = back.map_or(path.into(), |it| it.to_string());
-    Ok(Form {
+    let form = Form {
         api,
         page: "merchants",
-        back,
+        back: way_back(path, search, id),
         posted,
         subject: html! {},
-    })
+    };
+    let ended = api.orders.end_intent(&caller.token, kind, id);
+    Ok(form.saved(ended.await.map(drop)).await)
 }
 
 async fn cancel(api: Shared, caller: Caller, InPath(id): InPath<String>, posted: Posted) -> Reply {
-    let form = form(
-        &api,
-        &caller,
-        &posted,
-        REQUESTS,
-        posted.read(["search"])?[0],
-    )?;
-    let ended = api
-        .orders
-        .end_intent(&caller.token, IntentKind::Request, &id);
-    Ok(form.saved(ended.await.map(drop)).await)
+    end(&api, &caller, &posted, (REQUESTS, IntentKind::Request), &id).await
 }
 
 async fn void(api: Shared, caller: Caller, InPath(id): InPath<String>, posted: Posted) -> Reply {
-    let form = form(&api, &caller, &posted, HOLDS, posted.read(["search"])?[0])?;
-    let ended = api.orders.end_intent(&caller.token, IntentKind::Hold, &id);
-    Ok(form.saved(ended.await.map(drop)).await)
+    end(&api, &caller, &posted, (HOLDS, IntentKind::Hold), &id).await
 }

@@ -177,15 +177,20 @@ fn actions(it: &Payout, viewer: &Caller) -> Markup {
         ),
     ];
     let may = |name| action_named(name).is_some_and(|(_, scope)| viewer.needs(scope).is_ok());
+    // An act that was just done leaves a gap, so that no other moves under the pointer.
+    let keeps_place = |name| {
+        matches!(it.status, Running | Paused)
+            && (matches!(name, "pause" | "resume") || name == "approve" && it.approved_by.is_some())
+    };
     html! {
         @if awaits && is_own { p { "You ordered it, so someone else must approve it." } }
-        div.days { @for (name, text, _) in offers.into_iter().filter(|(name, _, applies)| *applies && may(name)) {
+        div.days { @for (name, text, applies) in offers.into_iter().filter(|(name, ..)| may(*name)) { @if applies {
             (posting(Some(format!("/office/payouts/{}", it.id)), html! {
                 input type="hidden" name="version" value=(it.version);
                 button name="action" value=(name) { (text) }
                 @if name == "cancel" { label { input type="checkbox" required; " for good" } }
             }))
-        } }
+        } @else if keeps_place(name) { button.gap disabled { (text) } } } }
     }
 }
 

@@ -13,6 +13,7 @@ use trellis_ledger::{AssetId, PublicKey};
 use super::Books;
 use super::tables::{Stored, decode, find};
 use crate::database::{Cell, Result};
+use crate::error::Reply;
 
 const ROWS_IN_A_PAGE: u64 = 64;
 
@@ -48,6 +49,20 @@ impl Books {
         );
         let params = vec![customer.as_str().into(), u64::from(asset).into()];
         Ok(session.one::<Swept>(&sql, params).await?.amount)
+    }
+
+    /// Whether the customer has had `asset` by a deposit or from within the firm. What a partner's gateway sends does not count.
+    pub(crate) async fn was_filled(&self, customer: &Text, asset: AssetId) -> Reply<bool> {
+        let row = (customer.clone(), asset);
+        let carried = self.look(move |rows| rows.tables.balances.get(&row).map(|it| it.carried));
+        if carried.await?.is_some_and(|it| it > 0) {
+            return Ok(true);
+        }
+        let sql = "SELECT kind FROM posted_entries
+            WHERE customer = $1 AND asset = $2 AND kind IN ('deposit', 'transfer_received') LIMIT 1";
+        let params = vec![customer.as_str().into(), u64::from(asset).into()];
+        let found: Vec<(String,)> = self.database.read().await?.query(sql, params).await?;
+        Ok(!found.is_empty())
     }
 
     /// The first page of those whose outputs have these numbers, unless there are none.

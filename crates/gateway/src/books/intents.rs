@@ -32,6 +32,10 @@ pub struct RequestToPayFilter {
     /// The whole of it.
     pub reference: Option<String>,
     pub status: Option<RequestToPayStatus>,
+    /// These are listed whatever their status.
+    #[serde(skip)]
+    #[param(ignore)]
+    pub kept: Vec<Id>,
     /// The first day, in UTC, on which it may have been made.
     pub first_day: Option<Day>,
     /// The last such day.
@@ -49,6 +53,10 @@ pub struct HoldFilter {
     /// The whole of it.
     pub reference: Option<String>,
     pub status: Option<HoldStatus>,
+    /// These are listed whatever their status.
+    #[serde(skip)]
+    #[param(ignore)]
+    pub kept: Vec<Id>,
     /// The first day, in UTC, on which it may have been placed.
     pub first_day: Option<Day>,
     /// The last such day.
@@ -69,6 +77,11 @@ pub struct HoldPage {
     pub holds: Vec<Hold>,
     /// The `cursor` of the next page, if there is one.
     pub next: Option<String>,
+}
+
+fn add_status(conditions: &mut Conditions, status: Option<String>, kept: &[Id]) {
+    let others = String::from_iter(kept.iter().map(|id| format!(" OR id = '{id}'")));
+    conditions.add_any(&format!("(status = ?{others})"), status);
 }
 
 fn kind_of(row: &Intended) -> IntentKind {
@@ -201,7 +214,7 @@ impl Books {
         conditions.add("kind = ?", IntentKind::Request.prefix());
         conditions.add_any("payee = ?", self.id_sought(&filter.to).await?);
         conditions.add_any("reference = ?", filter.reference.as_ref().map(hex::encode));
-        conditions.add_any("status = ?", filter.status.map(name_of));
+        add_status(&mut conditions, filter.status.map(name_of), &filter.kept);
         conditions.add_days("created_ms", filter.first_day, filter.last_day)?;
         let (rows, next) = self
             .page_of(conditions, "created_ms", cursor, limit)
@@ -224,7 +237,7 @@ impl Books {
         conditions.add_any("payer = ?", self.id_sought(&filter.from).await?);
         conditions.add_any("payee = ?", self.id_sought(&filter.to).await?);
         conditions.add_any("reference = ?", filter.reference.as_ref().map(hex::encode));
-        conditions.add_any("status = ?", filter.status.map(name_of));
+        add_status(&mut conditions, filter.status.map(name_of), &filter.kept);
         conditions.add_days("created_ms", filter.first_day, filter.last_day)?;
         let (rows, next) = self
             .page_of(conditions, "created_ms", cursor, limit)

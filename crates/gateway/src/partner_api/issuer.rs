@@ -23,6 +23,7 @@ pub struct Issuer {
     pub(super) books: Arc<Books>,
     orders: Arc<Orders>,
     reserve: Option<Text>,
+    assets: Vec<String>,
 }
 
 impl Issuer {
@@ -42,6 +43,7 @@ impl Issuer {
             books,
             orders,
             reserve,
+            assets: settings.reserve_assets.clone(),
         })
     }
 
@@ -51,14 +53,15 @@ impl Issuer {
         })
     }
 
-    /// Why it takes no order in `asset`. The ledger names only the keys that issue an asset, and no firm, so its reserve must show that.
+    /// Why it takes no order in `asset`. The ledger names only the keys that issue an asset, and no firm.
     pub(super) async fn objection_to(&self, asset: AssetId) -> Reply<Option<String>> {
-        let row = (self.reserve()?.clone(), asset);
-        let has_held = (self.books).look(move |rows| rows.tables.balances.get(&row).is_some());
-        Ok((!has_held.await?).then(|| {
-            let code = self.books.assets().code(asset);
-            format!("it does not issue {code}: its reserve has never held any")
-        }))
+        let (reserve, code) = (self.reserve()?, self.books.assets().code(asset));
+        let issues = if self.assets.is_empty() {
+            self.books.was_filled(reserve, asset).await?
+        } else {
+            self.assets.contains(&code)
+        };
+        Ok((!issues).then(|| format!("it does not issue {code}")))
     }
 
     /// Records the order, unless it is known.

@@ -2,7 +2,7 @@
 
 use maud::{Markup, html};
 use trellis_books::records::{
-    PayoutAction, Record, ReviewState, Setting, TreasuryKind, TreasuryState,
+    PayoutAction, Purpose, Record, ReviewState, Setting, TreasuryKind, TreasuryState,
 };
 
 use crate::api::layout::{money, words};
@@ -72,6 +72,11 @@ impl<'a> Waiting<'a> {
     pub fn on_intent(&self, kind: IntentKind, id: &str) -> Option<Markup> {
         self.first(|record| match record {
             Record::Ending(it) if it.by.is_some() && kind.id(it.intent) == id => Some("end it"),
+            Record::Deal(deal) => match (deal.order.as_ref()?.purpose?, kind) {
+                (Purpose::Capture(it), IntentKind::Hold) if kind.id(it) == id => Some("capture it"),
+                (Purpose::Request(it), IntentKind::Request) if kind.id(it) == id => Some("pay it"),
+                _ => None,
+            },
             _ => None,
         })
     }
