@@ -21,6 +21,7 @@ The wallet, the SDK and the lab's clients pause. For those that do not, a node l
 
 Each is one run. The real ones compare `c65f484a` with the new programs on a machine with a load average of 200, so only a large difference means anything.
 In the first 3 s of the run at 100,000, the order was the reverse: 6,225 and 3,582.
+They have not been repeated on a quiet machine. One try ended before it began: `trellis-lab capacity --rate 0.667` refuses `overload-held-tenfold.toml`, whose businesses have too few outputs for it, and asks for a higher `--wallets`.
 
 ## The bound lost
 

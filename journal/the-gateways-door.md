@@ -25,7 +25,34 @@ The first three were ruled out by calculation, and the rest were run.
 Two more rules are for back ends that retry. After 10 s at ten times the capacity, 90 s of work is being sent again each second.
 So the door remembers refused keys, and gives them only the room that new orders leave. And it holds a request that comes before its `Retry-After`, which divides the refusals by up to eight.
 
-## Measured
+## Measured on a quiet machine
+
+**The collapse is gone, but the goal is not met.** It asks, at three and ten times the capacity, for 90% of the capacity from the fourth second, admitted orders in 2 s, the usual p99 within 15 s, and at most twice the memory.
+
+`c65f484a` and a build with the door and that day's other changes ran in turn, three times each, on a virtual machine with 32 EPYC cores (family 25). Each trial had six cores: one for each of two gateways, two for PostgreSQL,
+one for four validators, and one for the back end. Data was in memory. The back end sends remittances in bulks of 20, repeats a key after 0.25 s, doubling to 1 s, and gives up after 20 s.
+Three trials ran side by side: the two bursts, and a control whose back end keeps at most 4,500 orders under way. A first control gave the new build a capacity of 2,152 a second.
+Both builds were offered 80% of that for 6 s, the burst for 10 s, and 80% for 23 s. Cells are the median and the range. Waits are those of the worst window of 3 s.
+
+| | Three times: before | With the door | Ten times: before | With the door |
+| --- | --- | --- | --- | --- |
+| Confirmed a second, in the burst's fourth to ninth second | 1,848 (527 to 2,237) | 2,067 (1,597 to 2,072) | 357 (50 to 390) | 2,039 (1,093 to 2,127) |
+| That, of 2,152 | 86% (24 to 104) | 96% (**74** to 96) | 17% (2 to 18) | 95% (**51** to 99) |
+| The try that was confirmed meanwhile, p50, s | 6.2 (5.4 to 6.9) | 1.5 (1.4 to 1.5) | 6.4 (6.3 to 6.9) | 1.9 (1.8 to **3.0**) |
+| Its p99 | 7.0 (6.5 to 7.1) | **2.1** (2.05 to 4.2) | 7.1 (6.5 to 8.9) | **3.2** (2.1 to 3.4) |
+| New orders 14 to 23 s after the burst, p99, s | 14 (12 to 17) | 1.8 (1.6 to **5.8**) | Given up | **17** (15 to 17) |
+| The same from 17 s after | 11 (9.5 to 14) | 1.8 (1.4 to 5.8) | Given up | 2.1 (1.3 to 11) |
+| The partner's remittances to it, p99, s | 7.8 (6.7 to 30) | 1.2 (1.1 to 1.3) | Given up | 1.6 (1.5 to 1.7) |
+| Most memory, MB | 2,446 (2,430 to 3,180) | 599 (565 to 650) | 8,929 (8,554 to 9,385) | 711 (683 to 770) |
+| That, over the most in the calm | 8.5 (8.1 to 11) | 1.9 (1.5 to **2.5**) | 32 (29 to 33) | **2.9** (2.0 to 3.0) |
+
+- The rate reaches 90% in two runs of three, at either size. Against the control of the same run, it does so in only one: 83 to 101% at three times, and 59 to 99% at ten.
+- Admitted orders take under 2 s at the median in five trials of six, and at p99 in none.
+- The usual p99 with the door was 0.7 to 1.8 s. At ten times it was not back by 14 to 17 s in any run, though the median was. So the slow tail below is not only a crowded machine's, and the model's 3 s does not hold here.
+- **The new build carried less in the control:** 2,060 a second (1,854 to 2,502), against 2,810 (2,244 to 3,007). It was lower in all three pairs. The door may refuse orders that the gateway could carry, or another change may cost that. It was not traced.
+  Of the old build's 2,810, the door's medians are 73%.
+
+## Measured on a crowded machine
 
 Two gateways with a core each, PostgreSQL and four validators, on five cores of a machine with a load average of 60 to 220. The gateway's capacity there moved between about 900 and 1,500 remittances a second,
 so **these single runs show the shape, and not the share of the capacity.** The back end sends bulks of 20, and repeats a key after 0.25 s, doubling to 1 s.
