@@ -55,6 +55,12 @@ So random faults are weak at races of a few milliseconds, and the simulator cann
 
 It has one scenario of a restart of the network, and leaves out `rebuild`, a second seed, and copies on two databases. The real copies of `page-store` are held to the same traits by eleven tests, and do not run under it.
 
+## What the one thread costs
+
+`cargo bench -p trellis-engine --bench owner` offers 20,000 payments within the firm a second, among 200,000 customers of whom a tenth make nearly half. Three runs side by side on an otherwise quiet machine took **29.1 to 29.8 µs a payment** on the engine's thread.
+So that thread would stop near 34,000 a second. That is above the largest firm's bursts of 20,000 deals, and below the 50,000 that one gateway must reach. About 18 µs are [the rules](what-the-rules-cost.md).
+The rest was not split up. It includes reading each row ahead and again, and freeing requests and evicted rows on that thread. [The private log](where-the-folder-keeps-its-keys.md) takes another 30 µs an item on its own.
+
 ## What an independent reader found
 
 None of these had failed any seed. All five are mended, and the first two have a check that fails without the mend.
@@ -79,3 +85,7 @@ None of these had failed any seed. All five are mended, and the first two have a
 | An erasure | It waits for the database, the folder and running twins | Waiting for SQL's tables |
 | Version 2 of the records | Anchors, shortfalls, and giving up appends that a freeze has voided | Handing `Written::bindings` to offers. Comparing requests by `Key::is_for`. [Keying the details' hash](compact-records.md#an-independent-readers-verdicts) before it is shortened |
 | A customer whose creation was never posted | Its contact's key stays | The route that erases must create it first, as today's does |
+| The move to version 2 | One rekey, signed by the keys of both versions | It uses up a mandate's serial, so that is no longer the seed's number. It also leaves the keys of open remittances undecided |
+| [The store](book-store.md) and [SQL's tables](filling-sql.md) | Both, with loading an empty folder | The store keeps no old changes, so it must not save past SQL's cursor, or must post again from there. Details, the audit log and staff's searches are not filled yet, nor is there a `rebuild` |
+| [The door](the-gateways-door.md) | It knows nothing of the books | The driver must call `door::note_wait` with the time that requests wait for the engine |
+| [Partners' limits](bug-1830-names-cost-nothing.md) | They grow with paid remittances | A counter of those for each partner and day. The sender's reply should not wait for its write of the payee's name |

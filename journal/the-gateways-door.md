@@ -29,7 +29,7 @@ So the door remembers refused keys, and gives them only the room that new orders
 
 **The collapse is gone, but the goal is not met.** It asks, at three and ten times the capacity, for 90% of the capacity from the fourth second, admitted orders in 2 s, the usual p99 within 15 s, and at most twice the memory.
 
-`c65f484a` and a build with the door and that day's other changes ran in turn, three times each, on a virtual machine with 32 EPYC cores (family 25). Each trial had six cores: one for each of two gateways, two for PostgreSQL,
+`c65f484a` and a build with the door (`50d6da3b`) ran in turn, three times each, on a virtual machine with 32 EPYC cores (family 25). Each trial had six cores: one for each of two gateways, two for PostgreSQL,
 one for four validators, and one for the back end. Data was in memory. The back end sends remittances in bulks of 20, repeats a key after 0.25 s, doubling to 1 s, and gives up after 20 s.
 Three trials ran side by side: the two bursts, and a control whose back end keeps at most 4,500 orders under way. A first control gave the new build a capacity of 2,152 a second.
 Both builds were offered 80% of that for 6 s, the burst for 10 s, and 80% for 23 s. Cells are the median and the range. Waits are those of the worst window of 3 s.
@@ -49,7 +49,7 @@ Both builds were offered 80% of that for 6 s, the burst for 10 s, and 80% for 23
 - The rate reaches 90% in two runs of three, at either size. Against the control of the same run, it does so in only one: 83 to 101% at three times, and 59 to 99% at ten.
 - Admitted orders take under 2 s at the median in five trials of six, and at p99 in none.
 - The usual p99 with the door was 0.7 to 1.8 s. At ten times it was not back by 14 to 17 s in any run, though the median was. So the slow tail below is not only a crowded machine's, and the model's 3 s does not hold here.
-- **The new build carried less in the control:** 2,060 a second (1,854 to 2,502), against 2,810 (2,244 to 3,007). It was lower in all three pairs. The door may refuse orders that the gateway could carry, or another change may cost that. It was not traced.
+- **The new build carried less in the control:** 2,060 a second (1,854 to 2,502), against 2,810 (2,244 to 3,007). It was lower in all three pairs. That build had neither the masking of names nor the one copy of appends, so the door is the likely cause: it may refuse orders that the gateway could carry. It was not traced.
   Of the old build's 2,810, the door's medians are 73%.
 
 ## Measured on a crowded machine

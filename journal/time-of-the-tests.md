@@ -35,6 +35,18 @@ Each of the 149 files in `tests/` has a job. The outside check's four trials of 
 
 **The programs under test are still not quite those that ship.** They had the simulator's feature `memo`, and now also tokio's `test-util`. Neither acts unless it is called. Only `install` runs the shipped build.
 
+## Measured
+
+Both runs were from a fresh clone, on 32 cores.
+
+| Run | Seconds | Result |
+| --- | --- | --- |
+| With other builds beside it | 1,531 | Five jobs failed, each for a real fault. Two PostgreSQL servers had met at the file of a socket, which namespaces do not part. The other four came from that day's changes to the product |
+| On a quiet machine | **1,349** | All passed |
+
+In the second, the builds and the store's long test took the first 7 minutes, the shared jobs the next 8, and the lab and the timed tests the last 7. The simulator fitted in beside them.
+The builds take about 8,000 seconds of processor time, so splitting the gateway's crate is what is left. The selection `for-gateway` was not timed, and cannot take ten minutes from a fresh clone.
+
 ## The numbers in `scripts/runner/schedule.py`
 
 | Number | Why |
@@ -45,7 +57,7 @@ Each of the 149 files in `tests/` has a job. The outside check's four trials of 
 | Timed jobs share 8 cores, and a heavy one has them alone | The review proposed 4 each. But `faults_and_restores` took 477 CPU seconds in 183 s even when starved. On 7 cores with two other files and compilers, it confirmed 935 of 1,066 remittances, and needs 960 |
 | Networks wait for the store's long test | It writes 5 GB, and takes 293 CPU seconds on one core. So it starts as soon as its own binary is built |
 
-The first table of times was taken on a machine with a load of 80 to 190, and lacks most of the lab's tests. The simulator's scenarios were stopped at 25 CPU seconds, and the figures of those with threads are derived from their CPU time. It serves to order them.
+The table of times is from the first of those runs, and serves to order the jobs.
 
 ## Options that lost
 

@@ -15,6 +15,8 @@ These are single runs on 32 cores with a load average of 75 to 100, so only larg
 SQLite wrote two random pages for each new key, twice over. With its default cache, a million contacts were not done in eight minutes on that machine. The first row also had the system's allocator, which took 7% of its time.
 The smaller memtables gained nothing that could be told from noise, and were left out.
 
+One later run on eight quiet cores kept up with the 20,000 items a second, at 30 µs each here and 11 in PostgreSQL. An exchange took 19 ms of the 25 between turns, or 36 at p99. One without a page took 0.36 ms. Contacts came at 30,300 a second.
+
 An index of numbers in fjall, by keyed hashes, was not built. Whoever has the seed could try every number against the deleted entries.
 
 ## What stands in the way
