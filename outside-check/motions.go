@@ -33,7 +33,7 @@ func (s *storm) passMotions() error {
 	if err != nil {
 		return err
 	}
-	if err := upgrade.Rewrite(`"protocol": 3`, `"protocol": 4`); err != nil {
+	if err := upgrade.Rewrite(`"protocol": 4`, `"protocol": 5`); err != nil {
 		return err
 	}
 	return errors.Join(s.sendMotion(keptBack, s.network.Nodes), s.sendMotion(upgrade, s.network.Nodes[:1]))

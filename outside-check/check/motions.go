@@ -11,7 +11,7 @@ import (
 func (j *judge) motions() {
 	first, last := j.chain.Rulebooks[0], j.chain.Rulebooks[j.chain.Tip()]
 	j.require(Motions, len(last.Assets) == len(first.Assets)+1, "the last rulebook has %d assets, and the first %d", len(last.Assets), len(first.Assets))
-	j.require(Motions, slices.Contains([]uint16{1, 2, 3}, first.Charter.Protocol) && first.Charter.LedgerMs == j.record.Setup.LedgerMs, "it was founded with %+v", first.Charter)
+	j.require(Motions, slices.Contains([]uint16{1, 2, 3, 4}, first.Charter.Protocol) && first.Charter.LedgerMs == j.record.Setup.LedgerMs, "it was founded with %+v", first.Charter)
 	j.require(Motions, !slices.ContainsFunc(j.chain.Rulebooks, func(r *protocol.Rulebook) bool { return r.Charter != first.Charter }),
 		"the charter changed, and is now %+v", last.Charter)
 	j.require(Motions, slices.ContainsFunc(j.chain.Edits.Taken, func(e protocol.Edit) bool {

@@ -90,6 +90,9 @@ func (c *Chain) actionFault(p *Payment, m *TrustMap, asOf, closeTime uint64, can
 		fault = a.rekeyFault(present, *next, m, asOf, hasQuorum)
 	} else {
 		fault = a.logFault(p.ID(c.Network), action.Act.Append, asOf)
+		if fault.Reason == "" {
+			fault = c.lastFreezes.fault(action.Act.Append, c.Rulebooks[min(asOf, c.Tip())])
+		}
 	}
 	if fault.Reason != "" {
 		return fault

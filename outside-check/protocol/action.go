@@ -77,6 +77,13 @@ type Step struct {
 	Initiate  *Terms
 	Authorize *Authorization
 	Cancel    *Hash
+	Guard     *Guard
+}
+
+// Guard keeps its append out of every ledger after a freeze in the asset that closed later than Since.
+type Guard struct {
+	Asset uint16
+	Since uint64
 }
 
 func (Step) isChoice() {}

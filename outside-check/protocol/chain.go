@@ -126,6 +126,9 @@ func (c *Chain) Append(raw []byte) error {
 		return err
 	}
 	parent, closeTime := c.Headers[c.Tip()], c.CloseTimeOf(ledger.Value)
+	if now := (inForce{c.Maps[c.Tip()], c.Rulebooks[c.Tip()]}); c.Edits.carriesRestart(c.Network, now, ledger.Batches, closeTime) {
+		c.lastFreezes.noteAll(now.rules, closeTime)
+	}
 	if err := c.apply(payments, ledger.Results.Applied, closeTime); err != nil {
 		return err
 	}

@@ -105,11 +105,31 @@ func (f lastFreezes) note(p *Payment, rules *Rulebook, closeTime uint64) {
 
 // begin counts the ledger that enacts that version as a freeze in every asset that can have one.
 func (f lastFreezes) begin(before, after *Rulebook, closeTime uint64) {
-	for id, asset := range after.Assets {
-		if before.Charter.Protocol < guardsProtocol && after.Charter.Protocol >= guardsProtocol && asset.Decimals >= freezable {
+	if before.Charter.Protocol < guardsProtocol {
+		f.noteAll(after, closeTime)
+	}
+}
+
+func (f lastFreezes) noteAll(rules *Rulebook, closeTime uint64) {
+	for id, asset := range rules.Assets {
+		if rules.Charter.Protocol >= guardsProtocol && asset.Decimals >= freezable {
 			f[uint16(id)] = closeTime
 		}
 	}
+}
+
+// fault is that of the append's first guard that fails.
+func (f lastFreezes) fault(a *Append, rules *Rulebook) Rejection {
+	for _, step := range a.Steps {
+		switch guard := step.Guard; {
+		case guard == nil:
+		case rules.Charter.Protocol < guardsProtocol:
+			return Rejection{Reason: "newer_format"}
+		case f[guard.Asset] > guard.Since:
+			return Rejection{Reason: "freeze_since", Asset: guard.Asset}
+		}
+	}
+	return Rejection{}
 }
 
 func (f lastFreezes) with(spent Hash) Hash {

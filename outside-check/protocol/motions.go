@@ -185,6 +185,28 @@ func (e *Edits) lacksApprovalsOf(more *SignedEdit, now uint64) bool {
 	return motion.Stage.Enacted == nil && now <= motion.Lapses && !e.isSuperseded(edit) && slices.ContainsFunc(more.Approvals, isNew)
 }
 
+func (e *Edits) isFresh(network Hash, edit Edit, now uint64) bool {
+	var serial uint64
+	if last := e.Motions[edit.Firm]; last != nil {
+		serial = last.Edit.Serial
+	}
+	isBounded := edit.Change.needsMembers() || edit.Serial > 1<<63
+	return edit.Network == network && edit.Serial > serial && edit.Expiry >= now && !e.isSuperseded(edit) &&
+		(!isBounded || edit.Serial-serial <= 65536)
+}
+
+// carriesRestart tells whether the next ledger's batches have one that is fresh and authorized.
+func (e *Edits) carriesRestart(network Hash, m inForce, batches []Batch, now uint64) bool {
+	for _, batch := range batches {
+		for _, notice := range batch.Notices {
+			if s := notice.Edit; s != nil && s.Edit.Change.Restart != nil && e.isFresh(network, s.Edit, now) && m.authorizers(s) != nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (e *Edits) takeEdits(network Hash, m inForce, batches []Batch, at moment) {
 	motions, now, lookedAt := e.Motions, at.closeTime, map[Key]int{}
 	for _, batch := range batches {
@@ -202,12 +224,11 @@ func (e *Edits) takeEdits(network Hash, m inForce, batches []Batch, at moment) {
 			if notice.Edit == nil {
 				continue
 			}
-			edit, serial, bucketFull := notice.Edit.Edit, uint64(0), uint64(0)
+			edit, bucketFull := notice.Edit.Edit, uint64(0)
 			if last := motions[edit.Firm]; last != nil {
-				serial, bucketFull = last.Edit.Serial, last.BucketFull
+				bucketFull = last.BucketFull
 			}
-			if edit.Network != network || edit.Serial <= serial || edit.Expiry < now || e.isSuperseded(edit) ||
-				(edit.Change.needsMembers() || edit.Serial > 1<<63) && edit.Serial-serial > 65536 {
+			if !e.isFresh(network, edit, now) {
 				continue
 			}
 			lookedAt[batch.Lane]++

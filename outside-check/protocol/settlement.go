@@ -50,7 +50,7 @@ func (l *closing) act(action *Action, id Hash, changes []SupplyChange, signers [
 			l.initiate(a, &Transfer{id, uint16(place), a.address, *step.Initiate})
 		case step.Authorize != nil:
 			l.authorize(a, *step.Authorize)
-		default:
+		case step.Cancel != nil:
 			l.end(a, *step.Cancel, Cancelled)
 		}
 	}

@@ -128,7 +128,7 @@ func (n *Network) initNodes() error {
 			return err
 		}
 		// The lab's nodes would otherwise offer a version that the shipped program cannot run.
-		return errors.Join(node.reconfigure("# newest_protocol = 1", "newest_protocol = 3"), node.scheduleSnapshots())
+		return errors.Join(node.reconfigure("# newest_protocol = 1", "newest_protocol = 4"), node.scheduleSnapshots())
 	})
 }
 

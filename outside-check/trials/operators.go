@@ -219,25 +219,25 @@ func badSectorsLoseNoLedger(t *trial) {
 	t.start(t.Nodes...)
 }
 
-// Three firms move to version 4 of the protocol, which the lab's nodes offer, while a node that cannot run it is away.
+// Three firms move to version 5 of the protocol, which the lab's nodes offer, while a node that cannot run it is away.
 func anOldProgramStopsRatherThanFork(t *trial) {
 	t.found(four)
 	a, d := t.Nodes[0], t.Nodes[3]
 	for _, n := range t.Nodes[:3] {
 		n.Ship("")
-		must(n.Configure("newest_protocol", 4))
+		must(n.Configure("newest_protocol", 5))
 	}
 	t.open()
 	t.kill(d)
-	motion := value(t.Draft("motion", t.Firms[0], "--charter", "protocol=4"))
+	motion := value(t.Draft("motion", t.Firms[0], "--charter", "protocol=5"))
 	err := motion.Pass()
 	require(err == nil, "the motion did not pass: %v", err)
 	t.advance(a, 20)
 	t.start(d)
 	end := d.AwaitEnd("", patience)
-	require(end.Code > 0 && strings.Contains(end.Said, "version 4 of the protocol"), "the old program ended with %d: %s", end.Code, end.Said)
+	require(end.Code > 0 && strings.Contains(end.Said, "version 5 of the protocol"), "the old program ended with %d: %s", end.Code, end.Said)
 	d.Ship("")
-	must(d.Configure("newest_protocol", 4))
+	must(d.Configure("newest_protocol", 5))
 	t.start(d)
 	t.progress("on the folder that the old program left", d)
 }

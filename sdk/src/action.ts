@@ -31,6 +31,7 @@ const step = choice({
   initiate: struct({ moves: list(move), expiryMs: anyTime, reference: bytes }),
   authorize: struct({ transfer: hex32, initiator: address, expiryMs: anyTime }),
   cancel: struct({ transfer: hex32 }),
+  guard: struct({ asset: u16, sinceMs: anyTime }),
 });
 const append = struct({
   basis: struct({ count: u64, hash: hex32 }),

@@ -4,9 +4,10 @@ use crate::accounts::{Progress, Room, Settlement};
 use crate::applied::Commitments;
 use crate::buckets::Buckets;
 use crate::state::{bounds_growth, has_guards};
+use crate::trust::Notice;
 use crate::{
-    Applied, AssetId, Batch, Checked, Hash, Header, Ledger, Output, PaymentView, Proposal, Results,
-    State, SupplyChange,
+    Applied, Batch, Checked, Hash, Header, Ledger, Output, PaymentView, Proposal, Results, State,
+    SupplyChange,
 };
 
 impl State {
@@ -28,6 +29,7 @@ impl State {
         let taken = proposal.manifest.iter().map(|entry| self.is_fresh(entry));
         let mut results = Results::new(taken, checked.len());
         let close_time_ms = self.close_time_of(&proposal.value);
+        self.count_restart_as_freeze(&batches, close_time_ms);
         let mut progress = self
             .begin(close_time_ms, Some(Applied::with_room_for(checked.len())))
             .expect("the state is sound");
@@ -78,6 +80,19 @@ impl State {
             },
             applied,
         ))
+    }
+
+    /// A restart may give up ledgers, and with them a thaw that a guard's author has seen. So it counts as a freeze, from the first
+    /// payment of the ledger that carries it.
+    fn count_restart_as_freeze(&mut self, batches: &[Batch], close_time_ms: u64) {
+        let governance = &self.books.governance;
+        let is_restart = |notice: &Notice| {
+            matches!(notice, Notice::Edit(signed) if signed.edit.restart().is_some()
+                && governance.check_edit(&self.network, close_time_ms, signed).is_ok())
+        };
+        if has_guards(governance) && batches.iter().flat_map(Batch::notices).any(is_restart) {
+            self.books.count_freeze_of_all(close_time_ms);
+        }
     }
 
     fn drained_buckets(&self, close_time_ms: u64) -> Buckets {
@@ -183,6 +198,7 @@ impl State {
         let (sequence, close_time_ms) =
             (self.tip.sequence + 1, self.close_time_of(&proposal.value));
         self.books.buckets = self.filled_buckets(close_time_ms, batches, results);
+        self.count_restart_as_freeze(batches, close_time_ms);
         let books = &mut self.books;
         for batch in batches {
             books
@@ -195,9 +211,7 @@ impl State {
             .apply(&self.network, sequence, close_time_ms, batches, self.window);
         if has_guards(&books.governance) && !had_guards {
             // The times of earlier freezes were not kept, so any may have been just now.
-            let assets = (0..=AssetId::MAX).zip(&books.governance.rulebook().assets);
-            let freezable = assets.filter(|(_, rules)| rules.freezable);
-            books.last_freezes = freezable.map(|(id, _)| (id, close_time_ms)).collect();
+            books.count_freeze_of_all(close_time_ms);
         }
         if !bounds_growth(&books.governance) {
             books.buckets = Buckets::default();

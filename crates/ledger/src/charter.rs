@@ -13,12 +13,11 @@ pub const MAX_BATCH_BYTES: usize = 256 * 1024;
 pub(crate) const LEAST_FIRM_BYTES: u64 = 4 * MAX_BATCH_BYTES as u64;
 
 /// This build can run every version of the protocol up to this one.
-pub const NEWEST_PROTOCOL: u16 = 3;
+pub const NEWEST_PROTOCOL: u16 = 4;
 /// From this version on, ledgers refuse keys that anyone can sign for, an account's tag can name its first key, and the firms
 /// together can replace an account's lost key.
 pub const OWN_KEYS_PROTOCOL: u16 = 3;
-/// From this version on, an append can have a [guard](crate::accounts::Step::Guard) against freezes. That version is not complete,
-/// so only tests and the simulator run it.
+/// From this version on, an append can have a [guard](crate::accounts::Step::Guard) against freezes.
 pub const GUARDS_PROTOCOL: u16 = 4;
 /// From this version on, a rollback margin of 0 is always one that the firms have chosen.
 const CHOSEN_MARGIN_PROTOCOL: u16 = 3;

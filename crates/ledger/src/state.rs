@@ -58,6 +58,13 @@ pub(crate) struct Books {
 }
 
 impl Books {
+    /// Voids every guard from before this close time.
+    pub fn count_freeze_of_all(&mut self, close_time_ms: u64) {
+        let assets = (0..=AssetId::MAX).zip(&self.governance.rulebook().assets);
+        let freezable = assets.filter(|(_, rules)| rules.freezable);
+        self.last_freezes = freezable.map(|(id, _)| (id, close_time_ms)).collect();
+    }
+
     pub fn commit(&mut self, output_count: u64) -> Hash {
         self.spent_hash = self.spent.commit(output_count);
         // They share that place, so that readers of a state's bytes need not know of them.

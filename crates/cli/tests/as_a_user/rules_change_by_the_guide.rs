@@ -160,7 +160,7 @@ fn a_network_is_upgraded_node_by_node_and_then_keeps_a_treasury_under_two_of_thr
         .into_iter()
         .for_each(|firm| firms.upgrade(firm));
     let hold_back = |firms: &mut Firms, is_held: bool| {
-        let (from, to) = ("# newest_protocol = 1", "newest_protocol = 3");
+        let (from, to) = ("# newest_protocol = 1", "newest_protocol = 4");
         let config = firms.folders[WEST]
             .read("west-1/node.toml")
             .replace(from, to);
@@ -179,14 +179,14 @@ fn a_network_is_upgraded_node_by_node_and_then_keeps_a_treasury_under_two_of_thr
         firms
             .run(NORTH, "trellis status")
             .out
-            .contains("cannot run 4: 1: west-1")
+            .contains("cannot run 5: 1: west-1")
     });
     firms
         .run(
             NORTH,
-            "trellis trust plan --firm north --charter protocol=4",
+            "trellis trust plan --firm north --charter protocol=5",
         )
-        .says(1, "cannot run protocol version 4 yet: west");
+        .says(1, "cannot run protocol version 5 yet: west");
 
     // A firm that is away holds nothing up, and is told what to do when it comes back.
     firms.stop(WEST);
@@ -194,17 +194,17 @@ fn a_network_is_upgraded_node_by_node_and_then_keeps_a_treasury_under_two_of_thr
         firms
             .run(
                 NORTH,
-                "trellis trust plan --firm north --charter protocol=4",
+                "trellis trust plan --firm north --charter protocol=5",
             )
             .code
             == 0
     });
     let heading = "Moving to a new version of the protocol";
-    firms.follow_with(heading, "protocol=3", "protocol=4");
+    firms.follow_with(heading, "protocol=4", "protocol=5");
     for _ in ["while it catches up", "at its next start"] {
         firms
             .run(WEST, "trellis node west-1/node.toml")
-            .says(1, "can run only up to version 3");
+            .says(1, "can run only up to version 4");
     }
     hold_back(&mut firms, false);
 

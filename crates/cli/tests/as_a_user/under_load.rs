@@ -197,8 +197,8 @@ fn an_upgrade_and_motions_lose_no_payment() {
     for firm in 0..5 {
         if firm < 3 {
             network
-                .at(0, "trellis trust plan --firm f0 --charter protocol=4")
-                .says(1, "version 4");
+                .at(0, "trellis trust plan --firm f0 --charter protocol=5")
+                .says(1, "version 5");
         }
         network.nodes[firm] = None;
         network.nodes[firm] = Some(next_version::start(&network.user, &network.config(firm)));
@@ -208,8 +208,8 @@ fn an_upgrade_and_motions_lose_no_payment() {
         });
     }
     load.end_phase("upgrading node by node");
-    network.pass("--charter protocol=4", "");
-    load.end_phase("moving to version 4");
+    network.pass("--charter protocol=5", "");
+    load.end_phase("moving to version 5");
 
     let [a, b, c, d] = ["a", "b", "c", "d"].map(|name| {
         let made = network.user.ok(&format!("wallet new {name}"));

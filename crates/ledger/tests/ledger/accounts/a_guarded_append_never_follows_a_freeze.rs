@@ -1,5 +1,5 @@
 use trellis_ledger::accounts::*;
-use trellis_ledger::trust::Change;
+use trellis_ledger::trust::{Change, Notice, Restart};
 use trellis_ledger::*;
 
 use super::network::*;
@@ -59,6 +59,40 @@ fn but_it_may_follow_a_thaw() {
     net.accept(&[freeze(&net, true)]);
     let append = guarded(&net, EUR);
     net.accept(&[freeze(&net, false), append]);
+}
+
+/// The author's books have a thaw from ledgers that the restart gives up.
+#[test]
+fn nor_a_restart_even_in_the_ledger_that_carries_it() {
+    let mut net = network(GUARDS_PROTOCOL);
+    net.accept(&[freeze(&net, true)]);
+    let mut lost = net.clone();
+    lost.accept(&[freeze(&lost, false)]);
+    let since_ms = lost.state().tip().close_time_ms;
+    let stale = net.append(
+        "north",
+        vec![Step::Guard {
+            asset: EUR,
+            since_ms,
+        }],
+    );
+    net.accept(&[]);
+    assert_eq!(net.judge(&stale), Ok(()));
+
+    let names = |names: [&str; 2]| names.map(String::from).into();
+    let (survivors, gone) = (names(["north", "east"]), names(["south", "west"]));
+    let restart = Restart::propose(net.state().roster(), 0, survivors, gone, &|| true);
+    let occasion = net.state().governance().occasion();
+    let edit = restart.into_edit(net.world.network, 1, Some(occasion));
+    let signed = (edit.unsigned().signed_by(&key("north"))).signed_by(&key("east"));
+    let mut batches = net.batches("north-1", std::slice::from_ref(&stale));
+    batches.push(
+        net.world
+            .batch("east-1", vec![Notice::Edit(signed.into())], &[]),
+    );
+    assert!(!net.close_batches(batches).results.is_applied(0));
+    assert_eq!(net.judge(&stale), Err(TOO_LATE));
+    assert_eq!(net.judge(&guarded(&net, EUR)), Ok(()));
 }
 
 #[test]
