@@ -105,18 +105,17 @@ test("a token that one reload removed is not brought back by the next one's fail
   assert.equal(await statusWith(firm, firm.tokensWithout.desk), 401);
 });
 
-test("a partner that a reload has added is waited for, and a master copy with an older revision strikes it", async () => {
-  const [firm, east] = [create("master"), create("partner", {}, "east")];
+test("a partner that a reload has added is paid at once, a twin whose file lacks it waits, and a master copy with an older revision strikes it", async () => {
+  const [firm, east] = [create("master", { gateways: 2 }), create("partner", {}, "east")];
   await firm.configure([]);
   const [[gateway], master] = [firm.gateways, await read(firm.config)];
-  gateway.start();
+  for (const it of firm.gateways) it.start();
   await Promise.all([firm.ready(), east.setUp([firm])]);
   await Promise.all([firm.addCustomer("ann", { name: "Ann" }, { USD: "5" }), east.addCustomer("bea")]);
   await edit(firm.config, "[remittances.partners]\n", `$&east = ["${east.gateways[0].partnerUrl}"]\n`);
   await reload(gateway, RELOADED);
   const remittance = { from: "ann", firm: "east", to: "bea", amount: "1", asset: "USD" };
-  assert.equal((await firm.send("POST", "/v1/remittances", remittance, { key: "early" })).body.code, "partner_unavailable");
-  await restart(gateway);
+  assert.equal((await firm.send("POST", "/v1/remittances", remittance, { key: "early", gateway: 1 })).body.code, "partner_unavailable");
   assert.equal((await firm.settle("/v1/remittances", remittance, { key: "early" })).status, "confirmed");
 
   await writeFile(firm.config, master);

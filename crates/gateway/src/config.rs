@@ -462,6 +462,11 @@ impl Config {
         listed.map(String::as_str)
     }
 
+    /// Whether the file lets the gateway deal with `firm`. The log must, too.
+    pub(crate) fn admits(&self, firm: &str) -> bool {
+        (self.remittances.as_ref()).is_some_and(|it| it.partners.contains_key(firm))
+    }
+
     /// For a configuration that is about to be written into `folder`.
     pub fn check_database(&self, folder: &Path) -> Result<(), SetupError> {
         let mut resolved = self.clone();

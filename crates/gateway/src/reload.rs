@@ -17,6 +17,7 @@ use crate::metrics::Metrics;
 use crate::policy::InForce;
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+const RELOADED_OF_REMITTANCES: [&str; 1] = ["partners"];
 
 pub struct Reloader {
     /// As the gateway started with it.
@@ -121,6 +122,9 @@ fn needing_restart(running: &Config, asked: &Config) -> BTreeSet<String> {
         });
         settings["tls"] = config.tls.is_some().into();
         settings["compliance"] = serde_json::Value::Null;
+        if let Some(section) = settings["remittances"].as_object_mut() {
+            section.retain(|name, _| !RELOADED_OF_REMITTANCES.contains(&name.as_str()));
+        }
         settings
     });
     let names = [&running, &asked]

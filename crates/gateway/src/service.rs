@@ -266,13 +266,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
     if let Some(part) = &config.remittances {
         let (identity, keys) = Identity::read(&part.certificate_file, books)?;
         certificates.partner = Some(identity.clone());
-        let partners = Arc::new(Partners::new(
-            &identity,
-            &part.partners,
-            &http,
-            books,
-            policy.clone(),
-        ));
+        let partners = Arc::new(Partners::new(&identity, &http, books, policy.clone()));
         let payees = Arc::new(Payees::new(books, part, webhooks, partners.clone()));
         let desk = Arc::new(Desk::new(part, books.clone(), orders.clone())?);
         let authorizer = Authorizer::new(

@@ -16,7 +16,6 @@ mod refunds;
 mod replays;
 mod turns;
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -45,8 +44,9 @@ use crate::intake::grounds;
 use crate::keys::Keys;
 use crate::model::to_text;
 use crate::partners::{
-    AccountTag, Context, Conversation, DecryptionKey, Envelope, Greeting, Identity, MOST_QUESTIONS,
-    MOST_SOUGHT, Message, PASS, PATH, Question, RECALLED_BYTES, Unreadable, VERSION,
+    AccountTag, ByPartner, Context, Conversation, DecryptionKey, Envelope, Greeting, Identity,
+    MOST_QUESTIONS, MOST_SOUGHT, Message, PASS, PATH, Question, RECALLED_BYTES, Unreadable,
+    VERSION,
 };
 use crate::policy::InForce;
 
@@ -56,8 +56,7 @@ const CREDITING_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct PartnerServer {
     identity: Arc<Identity>,
-    /// The firms that may ask, if the `policy` lists them too.
-    partners: BTreeMap<String, Allowance>,
+    partners: ByPartner<Allowance>,
     policy: InForce,
     key: DecryptionKey,
     greeting: Greeting,
@@ -74,11 +73,11 @@ impl PartnerServer {
         authorizer: Authorizer,
         issuer: Issuer,
     ) -> PartnerServer {
-        let allow = |firm: &String| (firm.clone(), Allowance::new(settings.limits.requests_per_s));
+        let rate = settings.limits.requests_per_s;
         let key = DecryptionKey::of(keys);
         PartnerServer {
             identity,
-            partners: settings.partners.keys().map(allow).collect(),
+            partners: ByPartner::new(move |_| Allowance::new(rate)),
             policy,
             greeting: Greeting {
                 key: key.public(),
@@ -105,7 +104,7 @@ impl PartnerServer {
         let books = &self.authorizer.books;
         let counts = self.authorizer.authorized.count_paid(books).await?;
         for (firm, paid) in &counts {
-            self.partners.get(firm).inspect(|it| it.earn(*paid));
+            self.partners.of(firm).earn(*paid);
         }
         if !counts.is_empty() {
             books.note_paid(&counts).await?;
@@ -114,12 +113,14 @@ impl PartnerServer {
     }
 
     /// The allowance of the partner that has signed `envelope`, whose `connection` this then is.
-    async fn admit(&self, envelope: &Envelope, connection: &Connection) -> Reply<&Allowance> {
+    async fn admit(&self, envelope: &Envelope, connection: &Connection) -> Reply<Arc<Allowance>> {
         let (identity, firm) = (&self.identity, &envelope.certificate.firm);
         let unlisted = || {
             ErrorCode::Unauthorized.because(format!("it does not list {firm} among its partners"))
         };
-        let allowance = self.partners.get(firm).ok_or_else(unlisted)?;
+        if !self.policy.config().admits(firm) {
+            return Err(unlisted());
+        }
         let roster = self.authorizer.books.roster();
         identity
             .verify(
@@ -133,6 +134,7 @@ impl PartnerServer {
         if !self.policy.admits_partner(firm) {
             return Err(unlisted());
         }
+        let allowance = self.partners.of(firm);
         allowance.connections.take_in(connection);
         Ok(allowance)
     }
@@ -287,7 +289,7 @@ async fn receive(
     let InBody(request) = InBody::<Envelope>::from_request(request, &()).await?;
     let allowance = server.admit(&request, &connection).await?;
     let (identity, firm) = (&server.identity, &request.certificate.firm);
-    let reply = server.receive(firm, allowance, &request).await;
+    let reply = server.receive(firm, &allowance, &request).await;
     Ok(Json(identity.seal(
         Context::ReplyTo(request.signature),
         &reply,

@@ -3,7 +3,6 @@
 //! A token is a keyed hash of the partner, the number, and the customer's id and name, under the first seed. Nothing is stored
 //! for it, so every copy of the gateway knows it, after any restore.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde_json::json;
@@ -17,15 +16,14 @@ use crate::config::{DailyLimit, Remittances};
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::ivms101::Person;
 use crate::model::{PayeeToken, id_or_phone, is_phone};
-use crate::partners::Match;
+use crate::partners::{ByPartner, Match};
 use crate::phone_prefix::PhonePrefix;
 use crate::typed::masked;
 
 pub struct Naming {
     books: Arc<Books>,
     pub prefixes: Vec<PhonePrefix>,
-    /// By partner.
-    rations: BTreeMap<String, Rations>,
+    rations: ByPartner<Rations>,
     full_names: Vec<String>,
     are_names_limited: bool,
 }
@@ -39,22 +37,16 @@ struct Rations {
 impl Naming {
     pub fn new(books: &Arc<Books>, settings: &Remittances) -> Naming {
         let most_names = DailyLimit::fixed(settings.limits.names_per_day.unwrap_or(u32::MAX));
-        let rations = |firm: &String| {
-            let look_ups = Ration::new(books, firm, "look-up", settings.limits.look_ups());
-            let names = Ration::new(books, firm, "name", most_names);
-            (
-                firm.clone(),
-                Rations {
-                    look_ups,
-                    names,
-                    guesses: Guesses::default(),
-                },
-            )
+        let (keeper, most_look_ups) = (books.clone(), settings.limits.look_ups());
+        let rations = move |firm: &str| Rations {
+            look_ups: Ration::new(&keeper, firm, "look-up", most_look_ups),
+            names: Ration::new(&keeper, firm, "name", most_names),
+            guesses: Guesses::default(),
         };
         Naming {
             books: books.clone(),
             prefixes: settings.phone_prefixes.clone(),
-            rations: settings.partners.keys().map(rations).collect(),
+            rations: ByPartner::new(rations),
             full_names: settings.full_names.clone(),
             are_names_limited: settings.limits.names_per_day.is_some(),
         }
@@ -113,7 +105,7 @@ impl Naming {
     }
 
     async fn draw_look_up(&self, firm: &str, draw: Draw) -> Reply<()> {
-        match self.rations(firm)?.look_ups.draw(draw).await? {
+        match self.rations(firm).look_ups.draw(draw).await? {
             true => Ok(()),
             false => Err(ErrorCode::TooManyLookUps.because(
                 "this sender or this firm has looked up too many payees today; wait until midnight UTC, or ask it to raise look_ups_per_day",
@@ -190,12 +182,12 @@ impl Naming {
             answer,
             sender: None,
         };
-        self.rations(firm)?.names.draw(draw).await
+        self.rations(firm).names.draw(draw).await
     }
 
     /// Fails unless `firm` may learn whether the beneficiary that it has `named` is the customer with that `name`.
     pub fn admit_guess(&self, firm: &str, customer: &str, name: &str, named: &Person) -> Reply<()> {
-        let guesses = &self.rations(firm)?.guesses;
+        let guesses = &self.rations(firm).guesses;
         match guesses.admit(now_ms() / DAY_MS, customer, &named.compare_names(name)) {
             true => Ok(()),
             false => Err(ErrorCode::TooManyLookUps.because(
@@ -204,7 +196,7 @@ impl Naming {
         }
     }
 
-    fn rations(&self, firm: &str) -> Reply<&Rations> {
-        (self.rations.get(firm)).ok_or_else(|| Reason::UnknownFirm.into())
+    fn rations(&self, firm: &str) -> Arc<Rations> {
+        self.rations.of(firm)
     }
 }

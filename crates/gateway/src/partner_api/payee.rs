@@ -1,6 +1,5 @@
 //! The part of the payee's firm: saying who a payee is, and accepting or declining a remittance before it is paid.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -21,14 +20,14 @@ use crate::model::{
     id_or_phone, is_phone, to_text,
 };
 
-use crate::partners::{Announcement, Partners, Path};
+use crate::partners::{Announcement, ByPartner, Partners, Path};
 use crate::typed::masked;
 use crate::webhooks::Webhooks;
 
 pub struct Payees {
     books: Arc<Books>,
     required_details: Vec<String>,
-    inquiries: BTreeMap<String, Inquiries>,
+    inquiries: ByPartner<Inquiries>,
     webhooks: Option<Arc<Webhooks>>,
     refunds: Refunds,
     pub(super) naming: Naming,
@@ -56,12 +55,11 @@ impl Payees {
         webhooks: Option<Arc<Webhooks>>,
         partners: Arc<Partners>,
     ) -> Payees {
-        let inquiries =
-            |firm: &String| (firm.clone(), Inquiries::new(books, firm, &settings.limits));
+        let (keeper, limits) = (books.clone(), settings.limits.clone());
         Payees {
             books: books.clone(),
             required_details: settings.required_details.clone(),
-            inquiries: settings.partners.keys().map(inquiries).collect(),
+            inquiries: ByPartner::new(move |firm| Inquiries::new(&keeper, firm, &limits)),
             webhooks,
             refunds: Refunds {
                 books: books.clone(),
@@ -294,10 +292,7 @@ impl Payees {
         announcement: Option<&Announcement>,
         asker: Asker,
     ) -> Reply<(Customer, Option<Premise>)> {
-        let unlisted = || {
-            ErrorCode::UnknownFirm.because(format!("{firm:?} is not among this gateway's partners"))
-        };
-        let inquiries = self.inquiries.get(firm).ok_or_else(unlisted)?;
+        let inquiries = self.inquiries.of(firm);
         let token = announcement.and_then(|it| it.payee_token.as_ref());
         if let Some(token) = token {
             self.naming.check_token(firm, payee, &known, token)?;

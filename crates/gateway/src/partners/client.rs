@@ -1,10 +1,14 @@
 //! Asking other firms' gateways. Each question joins the next message to its firm, and its answer is checked against it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashMap};
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use futures_util::future::{AbortHandle, abortable};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use serde_json::value::to_raw_value;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
@@ -12,6 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use trellis_books::{AUTHORIZATION_MS, Id, Text};
 use trellis_ledger::PublicKey;
 
+use super::by_partner::ByPartner;
 use super::identity::Identity;
 use super::link::{Json, Link, OTHER_ACCOUNT, as_ours, unavailable};
 use super::messages::{HOLDING_TIME, MOST_QUESTIONS, Match, Question};
@@ -68,16 +73,23 @@ struct Asked {
 }
 
 struct Partner {
+    urls: Vec<String>,
+    /// The policy's version under which it was last found to be a partner, at those URLs.
+    checked: AtomicU64,
     link: Arc<Link>,
     prompt: mpsc::Sender<Asked>,
     patient: mpsc::Sender<Asked>,
-    remittances: Arc<Semaphore>,
     /// When it was last slow to accept an offer.
     slow_at: Mutex<Option<Instant>>,
 }
 
 pub struct Partners {
-    firms: BTreeMap<String, Partner>,
+    /// Each is made on first use, and again when it moves.
+    firms: RwLock<HashMap<String, Arc<Partner>>>,
+    remittances: ByPartner<Semaphore>,
+    first_listed: BTreeSet<String>,
+    identity: Arc<Identity>,
+    http: reqwest::Client,
     books: Arc<Books>,
     policy: InForce,
 }
@@ -85,43 +97,52 @@ pub struct Partners {
 impl Partners {
     pub fn new(
         identity: &Arc<Identity>,
-        urls: &BTreeMap<String, Vec<String>>,
         http: &reqwest::Client,
         books: &Arc<Books>,
         policy: InForce,
     ) -> Partners {
-        let partner = |(firm, urls): (&String, &Vec<String>)| {
-            let link = Link::new(firm, urls, identity.clone(), http.clone(), books.clone());
-            let link = Arc::new(link);
-            let [prompt, patient] = [PROMPT, PATIENT].map(|lane| {
-                let (outbox, waiting) = mpsc::channel(WAITING_QUESTIONS);
-                tokio::spawn(send_all(firm.clone(), link.clone(), lane, waiting));
-                outbox
-            });
-            (
-                firm.clone(),
-                Partner {
-                    link,
-                    prompt,
-                    patient,
-                    remittances: Semaphore::new(REMITTANCES_AT_ONCE).into(),
-                    slow_at: Mutex::default(),
-                },
-            )
-        };
         Partners {
-            firms: urls.iter().map(partner).collect(),
+            firms: RwLock::default(),
+            remittances: ByPartner::new(|_| Semaphore::new(REMITTANCES_AT_ONCE)),
+            first_listed: policy.config().partners().map(String::from).collect(),
+            identity: identity.clone(),
+            http: http.clone(),
             books: books.clone(),
             policy,
         }
     }
 
-    pub fn firms(&self) -> impl Iterator<Item = &str> {
-        self.firms.keys().map(String::as_str)
+    /// Those that this gateway could reach. The log may have struck some.
+    pub fn firms(&self) -> BTreeSet<String> {
+        self.policy.config().partners().map(String::from).collect()
+    }
+
+    /// Runs `work` for each of those, for as long as it is one.
+    pub async fn for_each<F: Future<Output = Infallible>>(
+        &self,
+        work: impl Fn(String) -> F,
+    ) -> Infallible {
+        let (mut versions, mut running) = (self.policy.versions(), FuturesUnordered::new());
+        let mut handles = HashMap::<String, AbortHandle>::new();
+        loop {
+            let firms = self.firms();
+            (handles.extract_if(|firm, _| !firms.contains(firm))).for_each(|(_, it)| it.abort());
+            for firm in firms {
+                handles.entry(firm).or_insert_with_key(|firm| {
+                    let (work, handle) = abortable(work(firm.clone()));
+                    running.push(work);
+                    handle
+                });
+            }
+            tokio::select! {
+                _ = versions.changed() => {}
+                Some(_) = running.next() => {}
+            }
+        }
     }
 
     pub async fn account(&self, firm: &str) -> Reply<PublicKey> {
-        let link = &self.partner(firm)?.link;
+        let link = &self.partner(firm).await?.link;
         if firm == self.books.firm() {
             return Ok(self.books.address());
         }
@@ -130,19 +151,19 @@ impl Partners {
 
     /// For the account from which `firm` offers a transfer.
     pub async fn check_account(&self, firm: &str, account: PublicKey) -> Reply<()> {
-        match self.partner(firm)?.link.may_have(account).await? {
+        match self.partner(firm).await?.link.may_have(account).await? {
             true => Ok(()),
             false => Err(ErrorCode::Unauthorized.because(OTHER_ACCOUNT)),
         }
     }
 
     pub fn is_turned_away_by(&self, firm: &str) -> bool {
-        (self.firms.get(firm)).is_some_and(|it| it.link.is_turned_away())
+        (self.firms.read().get(firm)).is_some_and(|it| it.link.is_turned_away())
     }
 
     /// To be held while a remittance that needs `firm` is under way (a bulkhead).
     pub fn place_at(&self, firm: &str) -> Reply<OwnedSemaphorePermit> {
-        let place = self.partner(firm)?.remittances.clone().try_acquire_owned();
+        let place = self.remittances.of(firm).try_acquire_owned();
         place.map_err(|_| unavailable(firm, "too many remittances wait for it"))
     }
 
@@ -155,7 +176,7 @@ impl Partners {
     }
 
     pub async fn prefixes(&self, firm: &str) -> Reply<BTreeSet<PhonePrefix>> {
-        self.partner(firm)?.link.prefixes().await
+        self.partner(firm).await?.link.prefixes().await
     }
 
     pub async fn find(
@@ -199,7 +220,7 @@ impl Partners {
     }
 
     pub async fn offer(&self, firm: &str, offer: Offer) -> Reply<Acceptance> {
-        let (partner, began) = (self.partner(firm)?, Instant::now());
+        let (partner, began) = (self.partner(firm).await?, Instant::now());
         let needs_name = (offer.announcement.as_ref())
             .is_some_and(|it| it.beneficiary.is_none() && is_phone(&it.payee));
         let failures = partner.link.failures();
@@ -221,7 +242,7 @@ impl Partners {
 
     /// Whether `firm` has lately been slow to accept an offer, as with a slow screening service.
     pub fn is_slow(&self, firm: &str) -> bool {
-        let slow_at = self.firms.get(firm).and_then(|it| *it.slow_at.lock());
+        let slow_at = (self.firms.read().get(firm)).and_then(|it| *it.slow_at.lock());
         slow_at.is_some_and(|it| it.elapsed() < SLOW_MEMORY)
     }
 
@@ -244,33 +265,65 @@ impl Partners {
 
     /// It waits a while for a change after the ledger `since`. `None` means that the firm runs no desk.
     pub async fn prices(&self, firm: &str, since: u64) -> Reply<Option<PriceList>> {
-        self.partner(firm)?.link.prices(since).await
+        self.partner(firm).await?.link.prices(since).await
     }
 
     pub async fn recall(&self, firm: &str, sought: Vec<Sought>) -> Reply<Vec<Option<Recalled>>> {
         let (asked, answer) = Asked::new(&Question::Recall(sought));
-        send(firm, &self.partner(firm)?.link, PROMPT, vec![asked]).await;
+        send(firm, &self.partner(firm).await?.link, PROMPT, vec![asked]).await;
         read(firm, answer).await
     }
 
     async fn ask<T: DeserializeOwned>(&self, firm: &str, question: &Question) -> Reply<T> {
         let (asked, answer) = Asked::new(question);
+        let partner = self.partner(firm).await?;
         let outbox = match question {
-            Question::Beneficiary { .. } => &self.partner(firm)?.patient,
-            _ => &self.partner(firm)?.prompt,
+            Question::Beneficiary { .. } => &partner.patient,
+            _ => &partner.prompt,
         };
         let queued = outbox.try_send(asked);
         queued.map_err(|_| unavailable(firm, "too many requests wait for it"))?;
         read(firm, answer).await
     }
 
-    fn partner(&self, firm: &str) -> Reply<&Partner> {
-        self.policy.link_to(firm, self.firms.get(firm))
+    async fn partner(&self, firm: &str) -> Reply<Arc<Partner>> {
+        let version = self.policy.version();
+        let known = self.firms.read().get(firm).cloned();
+        if let Some(known) = known.filter(|it| it.checked.load(Ordering::Relaxed) == version) {
+            return Ok(known);
+        }
+        let config = self.policy.config();
+        let urls = (config.remittances.as_ref()).and_then(|it| it.partners.get(firm));
+        let urls = self.policy.link_to(firm, urls)?;
+        let mut firms = self.firms.write();
+        let known = firms.get(firm).filter(|it| it.urls == *urls).cloned();
+        let partner = known.unwrap_or_else(|| self.connect(firm, urls));
+        partner.checked.store(version, Ordering::Relaxed);
+        firms.insert(firm.into(), partner.clone());
+        Ok(partner)
+    }
+
+    fn connect(&self, firm: &str, urls: &[String]) -> Arc<Partner> {
+        let (identity, books) = (self.identity.clone(), self.books.clone());
+        let link = Arc::new(Link::new(firm, urls, identity, self.http.clone(), books));
+        let [prompt, patient] = [PROMPT, PATIENT].map(|lane| {
+            let (outbox, waiting) = mpsc::channel(WAITING_QUESTIONS);
+            tokio::spawn(send_all(firm.into(), link.clone(), lane, waiting));
+            outbox
+        });
+        Arc::new(Partner {
+            urls: urls.into(),
+            checked: AtomicU64::default(),
+            link,
+            prompt,
+            patient,
+            slow_at: Mutex::default(),
+        })
     }
 
     /// Whether it was a partner when the gateway started, and is one no longer.
     pub fn has_struck(&self, firm: &str) -> bool {
-        self.firms.contains_key(firm) && !self.policy.lists_partner(firm)
+        self.first_listed.contains(firm) && !self.policy.lists_partner(firm)
     }
 }
 

@@ -12,6 +12,7 @@
 //! Nobody reports back: each of the three learns the outcome from the ledger. All the questions that a gateway has for one
 //! partner at one moment travel in one message, under one signature.
 
+mod by_partner;
 mod client;
 mod identity;
 mod link;
@@ -21,6 +22,7 @@ mod privacy;
 mod quote;
 mod treasury;
 
+pub use self::by_partner::ByPartner;
 pub use self::client::Partners;
 pub use self::identity::{Certificate, Context, Envelope, Identity, Impostor, MAX_AGE_MS};
 pub use self::link::unavailable;

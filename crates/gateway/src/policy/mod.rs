@@ -39,6 +39,8 @@ struct Shared {
     known: RwLock<Option<(u64, Policy)>>,
     /// Whether the log has all that this gateway's file has to say.
     has_file: watch::Sender<bool>,
+    /// It rises after each change of those three.
+    version: watch::Sender<u64>,
 }
 
 struct Recorded {
@@ -95,6 +97,7 @@ impl InForce {
             config: RwLock::new(config.clone().into()),
             known: RwLock::default(),
             has_file: watch::Sender::new(false),
+            version: watch::Sender::new(0),
         }))
     }
 
@@ -197,21 +200,35 @@ impl InForce {
             .any(|it| it.as_str() == firm)
     }
 
-    /// This process's `link` to a firm, if that is a partner. Links are made at a start, so lacking one is no final answer.
+    /// This process's `link` to a firm, if that is a partner. A twin's file may have it, so lacking one is no final answer.
     pub fn link_to<T>(&self, firm: &str, link: Option<T>) -> Result<T, ApiError> {
         let is_listed = self.lists_partner(firm) || !*self.0.has_file.borrow();
         match link {
-            _ if !is_listed => Err(ErrorCode::UnknownFirm.because(format!("{firm:?} is not among this gateway's partners"))),
+            _ if !is_listed => Err(ErrorCode::UnknownFirm
+                .because(format!("{firm:?} is not among this gateway's partners"))),
             Some(link) => Ok(link),
             None => Err(ErrorCode::PartnerUnavailable.because(format!(
-                "this gateway was started without the partner {firm:?}; restart it with a file that has its URLs"
+                "this gateway's file lacks the partner {firm:?}; add it, and reload"
             ))),
         }
     }
 
     /// Like a token, a partner is let in only where the gateway's own file has it too.
     pub fn admits_partner(&self, firm: &str) -> bool {
-        self.lists_partner(firm) && self.0.config.read().partners().any(|it| it == firm)
+        self.lists_partner(firm) && self.0.config.read().admits(firm)
+    }
+
+    /// What has been worked out from the policy or the file holds while this stays the same.
+    pub fn version(&self) -> u64 {
+        *self.0.version.borrow()
+    }
+
+    pub fn versions(&self) -> watch::Receiver<u64> {
+        self.0.version.subscribe()
+    }
+
+    fn note_change(&self) {
+        self.0.version.send_modify(|it| *it += 1);
     }
 
     pub fn config(&self) -> Arc<Config> {
@@ -225,6 +242,7 @@ impl InForce {
         config.replaces = Some(self.file(&before).digest());
         self.check_file(&config)?;
         *self.0.config.write() = config.into();
+        self.note_change();
         Ok(())
     }
 
@@ -255,6 +273,7 @@ impl InForce {
         let mut known = self.0.known.write();
         if known.as_ref().is_none_or(|(at, _)| *at < changed) {
             *known = policy.clone().map(|it| (changed, it));
+            self.note_change();
         }
         Ok(Recorded { changed, policy })
     }

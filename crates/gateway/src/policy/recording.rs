@@ -22,6 +22,7 @@ impl InForce {
         let mut numbering = Numbering::of(&self.config());
         while !self.take_a_step(intake, &mut numbering).await? {}
         self.0.has_file.send_replace(true);
+        self.note_change();
         Ok(())
     }
 

@@ -8,7 +8,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use parking_lot::RwLock;
 use tokio::time::sleep;
 
@@ -84,12 +83,13 @@ impl Claims {
     }
 
     pub async fn follow(self: Arc<Self>, partners: Arc<Partners>) -> Infallible {
-        let all = Vec::from_iter(partners.firms().map(|it| self.follow_firm(&partners, it)));
-        join_all(all).await;
-        std::future::pending().await
+        partners
+            .for_each(|firm| self.follow_firm(&partners, firm))
+            .await
     }
 
-    async fn follow_firm(&self, partners: &Partners, firm: &str) -> Infallible {
+    async fn follow_firm(&self, partners: &Partners, firm: String) -> Infallible {
+        let firm = firm.as_str();
         loop {
             let Ok(claimed) = partners.prefixes(firm).await else {
                 sleep(GAP_AFTER_FAILURE).await;

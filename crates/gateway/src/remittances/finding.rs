@@ -90,10 +90,7 @@ impl Remittances {
 
     pub(super) fn partner_names(&self) -> Vec<String> {
         let firms = self.counterparts.iter().flat_map(|it| it.partners.firms());
-        firms
-            .filter(|it| self.policy.lists_partner(it))
-            .map(String::from)
-            .collect()
+        firms.filter(|it| self.policy.lists_partner(it)).collect()
     }
 }
 

@@ -19,10 +19,8 @@ const MESSAGES_AT_ONCE: usize = 32;
 /// Each partner is asked by itself, so a slow one holds up neither posting nor the others.
 pub async fn keep_details(books: Arc<Books>, partners: Arc<Partners>) -> Infallible {
     let (books, partners) = (&*books, &*partners);
-    let recalls = partners
-        .firms()
-        .map(|firm| repeat(move || recall(books, partners, firm)));
-    let recalls = join_all(Vec::from_iter(recalls));
+    let recalls =
+        partners.for_each(|firm| async move { repeat(|| recall(books, partners, &firm)).await });
     tokio::join!(repeat(|| books.forget_unpaid_offers()), recalls).0
 }
 

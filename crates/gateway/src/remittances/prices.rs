@@ -8,7 +8,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep, sleep_until};
 use trellis_books::records::{Deal, Route, Setting};
@@ -47,12 +46,13 @@ impl KnownPrices {
     }
 
     pub async fn follow(self: Arc<Self>, partners: Arc<Partners>) -> Infallible {
-        let desks = Vec::from_iter(partners.firms().map(|it| self.follow_desk(&partners, it)));
-        join_all(desks).await;
-        std::future::pending().await
+        partners
+            .for_each(|desk| self.follow_desk(&partners, desk))
+            .await
     }
 
-    async fn follow_desk(&self, partners: &Partners, desk: &str) -> Infallible {
+    async fn follow_desk(&self, partners: &Partners, desk: String) -> Infallible {
+        let desk = desk.as_str();
         loop {
             let since = self.0.read().get(desk).map_or(0, |it| it.changed);
             let began = Instant::now();
