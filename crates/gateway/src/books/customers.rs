@@ -104,8 +104,14 @@ impl Books {
         self.details.keep(row).await.map(drop)
     }
 
+    /// From memory, if they were lately written or read.
     pub async fn details(&self, hash: Hash) -> Reply<Kept> {
         self.details.get(hash).await
+    }
+
+    /// As the database has them now, for a request that puts back what that has lost.
+    pub async fn stored_details(&self, hash: Hash) -> Reply<Kept> {
+        self.details.read(hash).await
     }
 
     /// The same for many.
@@ -119,16 +125,28 @@ impl Books {
             row,
             contact,
             ledger,
-        } = self.known(&id_or_phone(name)?).await?;
+        } = (self.known_by(&id_or_phone(name)?, |hash| self.details(hash))).await?;
         Ok(row.map(|row| show_customer(&row.profile, contact, ledger)))
     }
 
+    /// For a change, which must write again whatever the database has lost.
     pub async fn known(&self, name: &Text) -> Reply<Known> {
+        self.known_by(name, |hash| self.stored_details(hash)).await
+    }
+
+    async fn known_by<F: Future<Output = Reply<Kept>>>(
+        &self,
+        name: &Text,
+        read: impl Fn(Hash) -> F,
+    ) -> Reply<Known> {
         let mut missed = None;
         loop {
             let (ledger, row) = self.customer_row(name.clone()).await?;
             let hash = row.as_ref().and_then(|it| it.profile.details);
-            let contact = self.contact(hash).await?;
+            let contact = Contact::read(match hash {
+                Some(hash) => Some(read(hash).await?),
+                None => None,
+            });
             // A posting may have replaced the details between the two reads.
             if !contact.has_lost_both() || std::mem::replace(&mut missed, hash) == hash {
                 return Ok(Known {

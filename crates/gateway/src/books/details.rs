@@ -2,6 +2,7 @@
 //! those that no spare copy has, and an erasure deletes them.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
 
 use serde_json::json;
 use trellis_books::rows::{Customer, Phone};
@@ -10,6 +11,7 @@ use trellis_ledger::Hash;
 
 use super::batcher::Batcher;
 use super::contact::Contact;
+use super::details_cache::DetailsCache;
 use super::details_row::{DetailsRow, ErasedRow};
 use super::kept::{Kept, Texts};
 use super::spared::Spared;
@@ -35,28 +37,38 @@ pub(super) const LOST_CUSTOMER: Key = Key {
 const COLUMNS: &str = "SELECT id, customer, ledger, salt, details, phone, beneficiary";
 
 pub struct Details {
+    pub cache: Arc<DetailsCache>,
     writes: Batcher<DetailsRow, Hash>,
     reads: Batcher<Hash, Kept>,
 }
 
 impl Details {
-    pub fn new(database: &Database) -> Details {
-        let write = async |database: Database, rows: Vec<DetailsRow>| {
-            let hashes = Vec::from_iter(rows.iter().map(|row| row.id));
+    pub fn new(database: &Database, cache: DetailsCache) -> Details {
+        let write = async |(database, cache): (Database, Arc<DetailsCache>), rows: Vec<DetailsRow>| {
+            let (hashes, ticket) = (Vec::from_iter(rows.iter().map(|it| it.id)), cache.ticket());
             let mut session = database.short_transaction().await?;
             let mut spared = insert(&mut session, rows).await?;
             if spared.len() < hashes.len() {
                 spared.extend(note_kept_out(&mut session, &hashes).await?);
             }
             database.commit_with_spare(session, &spared).await?;
+            cache.note_written(ticket, &spared);
             Ok(hashes)
         };
-        let read = async |database: Database, hashes: Vec<Hash>| {
+        let read = async |(database, cache): (Database, Arc<DetailsCache>), hashes: Vec<Hash>| {
+            let ticket = cache.ticket();
             let found = find(&mut database.read().await?, hashes.clone()).await?;
+            for (hash, kept) in &found.0 {
+                if let Kept::Present(text) = kept {
+                    cache.note_read(ticket, *hash, text);
+                }
+            }
             Ok(hashes.iter().map(|hash| found.get(*hash)).collect())
         };
-        let (writer, reader) = (database.clone(), database.as_saved());
+        let cache = Arc::new(cache);
+        let [writer, reader] = [database.clone(), database.as_saved()].map(|it| (it, cache.clone()));
         Details {
+            cache,
             writes: Batcher::new(move |rows| write(writer.clone(), rows)),
             reads: Batcher::new(move |hashes| read(reader.clone(), hashes)),
         }
@@ -67,6 +79,13 @@ impl Details {
     }
 
     pub async fn get(&self, hash: Hash) -> Reply<Kept> {
+        match self.cache.get(hash) {
+            Some(text) => Ok(Kept::Present(text)),
+            None => self.read(hash).await,
+        }
+    }
+
+    pub async fn read(&self, hash: Hash) -> Reply<Kept> {
         self.reads.ask(hash).await
     }
 }

@@ -52,11 +52,16 @@ impl DetailsRow {
     }
 
     pub(super) fn with_beneficiary(&self) -> Option<String> {
-        let payee: Person = serde_json::from_str(self.beneficiary.as_ref()?).ok()?;
-        let mut particulars: Particulars = serde_json::from_str(&self.details).ok()?;
-        (particulars.ivms101.as_mut()?.beneficiary).get_or_insert(payee.into());
-        Some(particulars.encode())
+        with_beneficiary(&self.details, self.beneficiary.as_ref()?)
     }
+}
+
+/// A remittance's `details`, with the `payee` that the other firm has named.
+pub(super) fn with_beneficiary(details: &str, payee: &str) -> Option<String> {
+    let payee: Person = serde_json::from_str(payee).ok()?;
+    let mut particulars: Particulars = serde_json::from_str(details).ok()?;
+    (particulars.ivms101.as_mut()?.beneficiary).get_or_insert(payee.into());
+    Some(particulars.encode())
 }
 
 #[derive(Clone, Serialize, Deserialize, sqlx::FromRow)]

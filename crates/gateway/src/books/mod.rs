@@ -21,6 +21,7 @@ mod customer_list;
 mod customers;
 mod deposits;
 mod details;
+mod details_cache;
 mod details_row;
 mod entries;
 mod erased_numbers;

@@ -13,6 +13,7 @@ use super::audit_chain::Chain;
 use super::audit_log::AuditLog;
 use super::checksum::{Checksum, Sum};
 use super::details::Details;
+use super::details_cache::DetailsCache;
 use super::loading::read_head;
 use super::looking::Lookups;
 use super::memory::{Progress, Proven, Trust};
@@ -133,7 +134,7 @@ impl Books {
             audit_log: AuditLog::new(putting_back.clone(), owner.has_compliance),
             putting_back,
             erasure_finished: Default::default(),
-            details: Details::new(&database),
+            details: Details::new(&database, DetailsCache::new(&database, &working, &progress)),
             keys,
             seeds: owner.seeds,
             genesis,

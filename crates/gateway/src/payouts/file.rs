@@ -110,7 +110,7 @@ impl Manifest {
     pub async fn lacks_any(books: &Books, hash: Hash) -> Reply<bool> {
         let parts = Manifest::load(books, hash).await?.map(|it| it.parts);
         for hash in parts.unwrap_or(vec![hash]) {
-            if books.details(hash).await? == Kept::Lost {
+            if books.stored_details(hash).await? == Kept::Lost {
                 return Ok(true);
             }
         }
@@ -126,5 +126,5 @@ impl Manifest {
 }
 
 async fn load<T: DeserializeOwned>(books: &Books, hash: Hash) -> Reply<Option<T>> {
-    Ok(books.details(hash).await?.parse().shown())
+    Ok(books.stored_details(hash).await?.parse().shown())
 }

@@ -19,9 +19,11 @@ pub struct Described {
 impl Described {
     pub fn new(books: &Arc<Books>) -> Described {
         let write = async |books: Arc<Books>, payees: Vec<(Hash, String)>| {
+            let ticket = books.details.cache.ticket();
             let mut session = books.database.short_transaction().await?;
             let spared = describe(&mut session, &payees).await?;
             books.database.commit_with_spare(session, &spared).await?;
+            books.details.cache.note_written(ticket, &spared);
             Ok(vec![(); payees.len()])
         };
         let read = async |books: Arc<Books>, transfers: Vec<Hash>| {

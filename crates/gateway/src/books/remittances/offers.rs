@@ -1,6 +1,7 @@
 //! What each firm learns from the other while a remittance is under way.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use serde::Serialize;
 use trellis_books::records::Received;
@@ -9,6 +10,7 @@ use trellis_ledger::Hash;
 
 use crate::books::batcher::Batcher;
 use crate::books::details::{self, DETAILS_ID};
+use crate::books::details_cache::DetailsCache;
 use crate::books::details_row::DetailsRow;
 use crate::books::spared::{OfferGroup, Spared};
 use crate::books::{Books, read_head, tables};
@@ -46,7 +48,7 @@ impl Offered<'_> {
 
 impl Offers {
     pub fn new(books: &Books) -> Offers {
-        let write = async |database: Database, offers: Vec<(DetailsRow, Id, u64)>| {
+        let write = async |(database, cache): (Database, Arc<DetailsCache>), offers: Vec<(DetailsRow, Id, u64)>| {
             let listed: Listed = offers
                 .iter()
                 .map(|(row, reference, _)| (row.id, *reference))
@@ -54,15 +56,17 @@ impl Offers {
             let expires_ms = offers.iter().map(|(.., ms)| *ms).max().unwrap_or_default();
             let group = OfferGroup::new(expires_ms, tables::encode(&listed));
             let rows = offers.into_iter().map(|it| it.0).collect();
+            let ticket = cache.ticket();
             let mut session = database.transaction().await?;
             let mut spared = details::insert(&mut session, rows).await?;
             session.insert(OFFER.table, &[&group]).await?;
             spared.push(Spared::Offers(group));
             database.commit_with_spare(session, &spared).await?;
+            cache.note_written(ticket, &spared);
             Ok(vec![(); listed.len()])
         };
-        let database = books.database.clone();
-        Offers(Batcher::new(move |offers| write(database.clone(), offers)))
+        let writer = (books.database.clone(), books.details.cache.clone());
+        Offers(Batcher::new(move |offers| write(writer.clone(), offers)))
     }
 
     /// Commits the details until `expires_ms`, or for good if the remittance is paid. Returns their hash, for a record.

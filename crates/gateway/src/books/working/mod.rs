@@ -11,6 +11,7 @@ mod trail;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -42,6 +43,7 @@ pub struct WorkingSet {
     postings: RwLock<()>,
     head: watch::Sender<Arc<Head>>,
     lag: watch::Sender<Lag>,
+    era: AtomicU64,
     pub news: LatestNews,
 }
 
@@ -53,12 +55,18 @@ impl WorkingSet {
             postings: RwLock::default(),
             head: watch::Sender::new(head),
             lag: watch::Sender::default(),
+            era: AtomicU64::new(0),
             news: LatestNews::default(),
         }
     }
 
     pub fn head(&self) -> Arc<Head> {
         self.head.borrow().clone()
+    }
+
+    /// It rises at each posted erasure, and whenever memory starts again. It does so before the head moves.
+    pub fn era(&self) -> u64 {
+        self.era.load(Ordering::SeqCst)
     }
 
     pub fn heads(&self) -> watch::Receiver<Arc<Head>> {
@@ -86,6 +94,7 @@ impl WorkingSet {
         if let Some(unused) = state.evict() {
             spawn_blocking(move || drop(unused));
         }
+        self.era.store(state.era, Ordering::SeqCst);
         if !Arc::ptr_eq(&self.head(), &state.head) {
             self.head.send_replace(state.head.clone());
         }

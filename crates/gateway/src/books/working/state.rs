@@ -43,6 +43,8 @@ pub struct State {
     pub head: Arc<Head>,
     pub saved_head: Arc<Head>,
     pub lag: Lag,
+    /// The last step that had an erasure, or at which memory started again.
+    pub era: Step,
     /// The last step that gave a customer new details, or the highest while it is not known whether the database has them.
     pub new_details: Step,
     /// The last step that gave a customer details which the database lacks.
@@ -66,6 +68,7 @@ impl State {
                 posted: step,
                 ..Lag::default()
             },
+            era: step,
             new_details: step,
             lost_details: 0,
             holders: Holders::default(),
@@ -103,6 +106,9 @@ impl State {
             posted,
             trust,
         };
+        if !unsaved.posted.erased.is_empty() {
+            self.era = unsaved.step;
+        }
         self.lag.posted = unsaved.step;
         self.lag.rows += unsaved.rows();
         self.lag.answers += unsaved.changes.answers.changed_rows();
