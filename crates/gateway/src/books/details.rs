@@ -44,7 +44,8 @@ pub struct Details {
 
 impl Details {
     pub fn new(database: &Database, cache: DetailsCache) -> Details {
-        let write = async |(database, cache): (Database, Arc<DetailsCache>), rows: Vec<DetailsRow>| {
+        let write = async |(database, cache): (Database, Arc<DetailsCache>),
+                           rows: Vec<DetailsRow>| {
             let (hashes, ticket) = (Vec::from_iter(rows.iter().map(|it| it.id)), cache.ticket());
             let mut session = database.short_transaction().await?;
             let mut spared = insert(&mut session, rows).await?;
@@ -66,7 +67,8 @@ impl Details {
             Ok(hashes.iter().map(|hash| found.get(*hash)).collect())
         };
         let cache = Arc::new(cache);
-        let [writer, reader] = [database.clone(), database.as_saved()].map(|it| (it, cache.clone()));
+        let [writer, reader] =
+            [database.clone(), database.as_saved()].map(|it| (it, cache.clone()));
         Details {
             cache,
             writes: Batcher::new(move |rows| write(writer.clone(), rows)),

@@ -117,7 +117,9 @@ impl Texts {
                 Spared::Details(row) => self.passing.put(era, row.id, &row.details),
                 Spared::Beneficiary(it) => {
                     let text = self.passing.get(era, it.id);
-                    if let Some(whole) = text.and_then(|text| with_beneficiary(&text, &it.beneficiary)) {
+                    if let Some(whole) =
+                        text.and_then(|text| with_beneficiary(&text, &it.beneficiary))
+                    {
                         self.passing.put(era, it.id, &whole);
                     }
                 }

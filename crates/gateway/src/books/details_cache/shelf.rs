@@ -35,7 +35,9 @@ impl Shelf {
 
     pub fn put(&self, era: u64, hash: Hash, text: &str) {
         if text.len() <= LONGEST_TEXT {
-            self.in_era(era, hash, |it| it.put(hash, text.into(), self.generation_bytes));
+            self.in_era(era, hash, |it| {
+                it.put(hash, text.into(), self.generation_bytes)
+            });
         }
     }
 

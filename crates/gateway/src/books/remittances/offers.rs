@@ -48,7 +48,8 @@ impl Offered<'_> {
 
 impl Offers {
     pub fn new(books: &Books) -> Offers {
-        let write = async |(database, cache): (Database, Arc<DetailsCache>), offers: Vec<(DetailsRow, Id, u64)>| {
+        let write = async |(database, cache): (Database, Arc<DetailsCache>),
+                           offers: Vec<(DetailsRow, Id, u64)>| {
             let listed: Listed = offers
                 .iter()
                 .map(|(row, reference, _)| (row.id, *reference))
