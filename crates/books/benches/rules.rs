@@ -1,18 +1,19 @@
-//! What deciding, reading and posting cost one firm for each deal, in version 2, with all rows in memory.
+//! What the thread that owns a firm's books spends on a deal: `cargo bench -p trellis-books --bench rules -- WITHIN OUT IN`.
 //!
-//! A third of its deals are payments within the firm, a third remittances that it sends, and a third those that it receives.
-//! Seven ledgers' appends are in flight at a time.
+//! The three numbers are a turn's payments within the firm, remittances sent and remittances received. By default they are those
+//! of the largest firm of `workloads/scheme.toml`, with 40 appends in flight, 10,000 open transfers and ten very busy payees.
+//! Memory starts empty and gets its rows from a store. Reading ledgers and the store are not timed, since other threads do that.
 
 #[path = "../tests/books/network.rs"]
 mod network;
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use trellis_books::records::{Carried, Chunk, Rules};
-use trellis_books::{Asked, Change, Decision, Reader, Request, post};
+use trellis_books::{Asked, Books, Change, Decision, Reader, Request, RowsNeeded, Tables, post};
 use trellis_ledger::{Payment, PublicKey};
 
 use self::network::*;
@@ -21,30 +22,44 @@ use self::network::*;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const CUSTOMERS: u32 = 100_000;
+const CUSTOMERS: u32 = 300_000;
+const BUSY_PAYEES: u32 = 10;
 const FUNDS: u64 = 1_000_000;
-const LEDGERS: usize = 100;
-const LEDGERS_IN_FLIGHT: usize = 7;
+const LEDGERS: usize = 150;
+const TURNS_IN_A_LEDGER: usize = 5;
+const LEDGERS_IN_FLIGHT: usize = 4;
+/// How late the partner answers an offer.
+const LEDGERS_OPEN: usize = 8;
 const LEDGER_MS: u64 = 130;
-/// Of each kind, in each ledger.
-const DEALS: usize = 800;
+/// Low enough that a run evicts rows several times.
+const GENERATION_ROWS: usize = 1 << 19;
 
-struct Side {
-    firm: Firm,
+/// The firm that is measured.
+struct Owner {
     gateway: Gateway,
-    offers: Vec<Request>,
+    store: HashMap<(&'static str, Vec<u8>), Vec<u8>>,
+    times: [Duration; 4],
     deals: usize,
-    /// Deciding, reading and posting.
-    times: [Duration; 3],
+    fetched_keys: usize,
+    repeated_postings: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Work {
+    /// Finding the rows that are lacking, and taking them in.
+    Fetch,
+    Decide,
+    Post,
+    Evict,
 }
 
 fn name(number: u32) -> String {
     format!("c{:08x}", number.wrapping_mul(0x9e37_79b9))
 }
 
-fn base() -> impl Iterator<Item = Request> {
+fn base(customers: u32) -> impl Iterator<Item = Request> {
     let any = NORTH.profile("any");
-    let items = (0..CUSTOMERS).flat_map(move |number| {
+    let items = (0..customers).flat_map(move |number| {
         let (name, mut profile) = (name(number), any.clone());
         (profile.id, profile.address) = (
             text(&name),
@@ -59,29 +74,95 @@ fn base() -> impl Iterator<Item = Request> {
     Chunk::split(2, items).map(Request::Base)
 }
 
-fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
-    let began = Instant::now();
-    let result = work();
-    *total += began.elapsed();
-    result
+fn set_up(net: &mut Network, firm: Firm, customers: u32) -> Gateway {
+    let mut gateway = Gateway::new(net, firm, 1);
+    let keys = Vec::from_iter(gateway.writer.keys.iter().map(|it| it.view.clone()));
+    gateway.reader = Reader::new(net.hash, net.address(firm), keys, CUSTOMERS as usize);
+    gateway.rehearses = false;
+    let policy = gateway.changing(Change::Setting(policy(Rules::default())));
+    for request in base(customers).chain([policy]) {
+        gateway.catch_up(net).unwrap();
+        net.close_after(1, &[gateway.write(&[request])]);
+    }
+    gateway
 }
 
-impl Side {
-    /// In as many appends as they take.
+impl Owner {
+    fn new(mut gateway: Gateway) -> Owner {
+        let empty = Books::partial(gateway.books.head.clone());
+        let (whole, mut store) = (std::mem::replace(&mut gateway.books, empty), HashMap::new());
+        for (name, table) in whole.tables.named() {
+            let rows = table.encoded_rows().into_iter();
+            store.extend(rows.map(|(key, row)| ((name, key), row)));
+        }
+        gateway.reader.has_read_all(&whole.head);
+        Owner {
+            gateway,
+            store,
+            times: Default::default(),
+            deals: 0,
+            fetched_keys: 0,
+            repeated_postings: 0,
+        }
+    }
+
     #[inline(never)]
+    fn timed<T>(&mut self, kind: Work, work: impl FnOnce(&mut Gateway) -> T) -> T {
+        let (began, result) = (Instant::now(), work(&mut self.gateway));
+        self.times[kind as usize] += began.elapsed();
+        result
+    }
+
+    /// Until it has had all its rows. Also returns how often it lacked some.
+    fn attempt<T>(
+        &mut self,
+        kind: Work,
+        mut work: impl FnMut(&mut Gateway) -> Result<T, RowsNeeded>,
+    ) -> (T, usize) {
+        for fetches in 0.. {
+            match self.timed(kind, &mut work) {
+                Ok(result) => return (result, fetches),
+                Err(RowsNeeded) => self.fetch(),
+            }
+        }
+        unreachable!()
+    }
+
+    fn fetch(&mut self) {
+        let mut tables = self.timed(Work::Fetch, |it| it.books.tables.take_wanted());
+        for (name, table) in tables.named_mut() {
+            let keys = table.wanted_keys().into_iter();
+            self.fetched_keys += keys.len();
+            let found = keys.filter_map(|key| self.store.get(&(name, key)).cloned());
+            table.load_encoded(&Vec::from_iter(found)).unwrap();
+        }
+        self.timed(Work::Fetch, |it| it.books.tables.absorb(tables));
+    }
+
+    fn save(&mut self, changes: &Tables) {
+        for (name, table) in changes.named() {
+            for change in table.encoded_changes() {
+                match change.row {
+                    Some(row) => self.store.insert((name, change.key), row),
+                    None => self.store.remove(&(name, change.key)),
+                };
+            }
+        }
+    }
+
+    /// In as many appends as they take.
     fn decide(&mut self, requests: Vec<Request>) -> Vec<Payment> {
-        let (asked, mut appends) = (
-            Vec::from_iter(requests.into_iter().map(Asked::from)),
-            Vec::new(),
-        );
-        let (Gateway { writer, books, .. }, mut rest) = (&mut self.gateway, &asked[..]);
+        let asked = Vec::from_iter(requests.into_iter().map(Asked::from));
+        self.timed(Work::Fetch, |Gateway { writer, books, .. }| {
+            (asked.iter()).for_each(|it| it.request.foresee(&writer.network, &mut books.tables));
+        });
+        self.fetch();
+        let (mut rest, mut appends) = (&asked[..], Vec::new());
         while !rest.is_empty() {
-            let written = timed(&mut self.times[0], || writer.decide(books, rest)).unwrap();
-            assert!(
-                written.decisions[..written.fitted]
-                    .iter()
-                    .all(|it| *it == Decision::Recorded)
-            );
+            let (written, _) =
+                self.attempt(Work::Decide, |it| it.writer.decide(&mut it.books, rest));
+            let decided = &written.decisions[..written.fitted];
+            assert!(decided.iter().all(|it| *it == Decision::Recorded));
             appends.extend(written.flight.map(|it| it.payment));
             rest = &rest[written.fitted..];
         }
@@ -89,96 +170,94 @@ impl Side {
         appends
     }
 
-    #[inline(never)]
     fn post(&mut self, net: &Network) {
-        let Gateway {
-            writer,
-            books,
-            reader,
-            ..
-        } = &mut self.gateway;
-        let run = timed(&mut self.times[1], || {
-            [reader.read(net.ledgers.last().unwrap())]
+        let run = [self.gateway.reader.read(net.ledgers.last().unwrap())];
+        let (posted, fetches) = self.attempt(Work::Post, |it| post(&mut it.books, &run));
+        self.repeated_postings += fetches;
+        let posted = posted.unwrap();
+        assert_eq!(posted.alarms, []);
+        let changes = self.timed(Work::Post, |it| {
+            it.writer.release(|it| posted.appends.contains(&it.id));
+            it.books.tables.take_changes()
         });
-        timed(&mut self.times[2], move || {
-            let posted = post(books, &run).unwrap().unwrap();
-            assert_eq!(posted.alarms, []);
-            books.commit();
-            writer.release(|it| posted.appends.contains(&it.id));
-        });
+        self.save(&changes);
+        if self.gateway.books.tables.used_rows() >= GENERATION_ROWS {
+            self.timed(Work::Evict, |it| drop(it.books.tables.age()));
+        }
     }
 }
 
-fn set_up(net: &mut Network, firm: Firm) -> Side {
-    let mut gateway = Gateway::new(net, firm, 1);
-    let keys = Vec::from_iter(gateway.writer.keys.iter().map(|it| it.view.clone()));
-    gateway.reader = Reader::new(net.hash, net.address(firm), keys, CUSTOMERS as usize);
-    gateway.rehearses = false;
-    let policy = gateway.changing(Change::Setting(policy(Rules::default())));
-    for request in base().chain([policy]) {
-        gateway.catch_up(net).unwrap();
-        net.close_after(1, &[gateway.write(&[request])]);
+/// By Zipf's law, with an exponent below 1.
+fn customer(rng: &mut ChaCha8Rng, exponent: f64) -> String {
+    name((rng.random::<f64>().powf(1.0 / (1.0 - exponent)) * f64::from(CUSTOMERS)) as u32)
+}
+
+fn payee(rng: &mut ChaCha8Rng) -> String {
+    match rng.random_ratio(1, 5) {
+        true => name(rng.random_range(0..BUSY_PAYEES)),
+        false => customer(rng, 0.7),
     }
-    Side {
-        firm,
-        gateway,
-        offers: Vec::new(),
-        deals: 0,
-        times: Default::default(),
-    }
+}
+
+fn uuid(rng: &mut ChaCha8Rng) -> String {
+    let [first, last]: [u32; 2] = rng.random();
+    format!("{first:08x}-0000-4000-8000-{last:012x}")
 }
 
 fn main() {
-    let (mut net, mut rng) = (Network::new(1), ChaCha8Rng::seed_from_u64(1));
-    let (firms, funds) = ([NORTH, EAST], usd(FUNDS * u64::from(CUSTOMERS)));
-    net.accept(&firms.map(|it| net.opening(it)));
-    let deposit = net.deposit(&firms.map(|it| net.address(it)), funds);
-    net.accept(&[deposit, net.upgrading(NORTH), net.upgrading(EAST)]);
-    let mut sides = firms.map(|firm| set_up(&mut net, firm));
-    sides
-        .iter_mut()
-        .for_each(|it| it.gateway.catch_up(&net).unwrap());
+    let numbers = Vec::from_iter(std::env::args().filter_map(|it| it.parse::<usize>().ok()));
+    let [within, sent, received] = numbers.try_into().unwrap_or([105, 250, 165]);
+    let (mut net, rng) = (Network::new(200), &mut ChaCha8Rng::seed_from_u64(1));
+    net.accept(&[NORTH, EAST].map(|it| net.opening(it)));
+    let firms = [(NORTH, CUSTOMERS), (EAST, 1)];
+    let funds = firms.map(|(it, n)| net.deposit(&[net.address(it)], usd(FUNDS * u64::from(n))));
+    net.accept(&[funds, [NORTH, EAST].map(|it| net.upgrading(it))].concat());
+    let [mut north, mut east] = firms.map(|(it, customers)| set_up(&mut net, it, customers));
+    north.catch_up(&net).unwrap();
+    east.catch_up(&net).unwrap();
+    let (mut north, only) = (Owner::new(north), name(0));
     let mut in_flight = VecDeque::from(vec![Vec::new(); LEDGERS_IN_FLIGHT]);
-    let customer = |rng: &mut ChaCha8Rng| name(rng.random_range(0..CUSTOMERS));
-    let key = |rng: &mut ChaCha8Rng| {
-        format!(
-            "{:08x}-0000-4000-8000-{:012x}",
-            rng.random::<u32>(),
-            rng.random::<u32>()
-        )
-    };
-    for _ in 0..LEDGERS {
-        let mut appends = Vec::new();
-        for (own, other) in [(0, 1), (1, 0)] {
-            let (from, to, rng) = (sides[own].firm, sides[other].firm, &mut rng);
-            let mut requests = std::mem::take(&mut sides[own].offers);
-            for _ in 0..DEALS {
-                requests.push(payment(&key(rng), &customer(rng), &customer(rng), usd(1)));
-                requests.push(net.remittance(from, &key(rng), &customer(rng), to, usd(1)));
-            }
-            let written = sides[own].decide(requests);
-            let transfers = written.iter().flat_map(|it| net.transfers_in(it));
-            sides[other].offers = transfers
-                .map(|it| acceptance(&it, from, &customer(rng)))
-                .collect();
-            appends.extend(written);
+    let mut offers = VecDeque::from(vec![Vec::new(); LEDGERS_OPEN * TURNS_IN_A_LEDGER]);
+    for ledger in 0..LEDGERS + LEDGERS_IN_FLIGHT + LEDGERS_OPEN {
+        let share = |count| 0..count * usize::from(ledger < LEDGERS);
+        // Any ledger may have a deposit, for which no request has fetched a row.
+        let owner = PublicKey([id(&payee(rng)).0; 2].as_flattened().try_into().unwrap());
+        let mut appends = vec![net.deposit(&[owner], usd(1))];
+        for _ in 0..TURNS_IN_A_LEDGER {
+            let mut partners: Vec<Request> = offers.pop_front().unwrap();
+            partners.extend(
+                share(received).map(|_| net.remittance(EAST, &uuid(rng), &only, NORTH, usd(1))),
+            );
+            let theirs = Vec::from_iter((!partners.is_empty()).then(|| east.write(&partners)));
+            let offered = theirs.iter().flat_map(|it| net.transfers_in(it));
+            let mut public = Vec::from_iter(offered.map(|it| acceptance(&it, EAST, &payee(rng))));
+            public.extend(
+                share(sent)
+                    .map(|_| net.remittance(NORTH, &uuid(rng), &customer(rng, 0.5), EAST, usd(1))),
+            );
+            let public = north.decide(public);
+            let transfers = public.iter().flat_map(|it| net.transfers_in(it));
+            offers.push_back(transfers.map(|it| acceptance(&it, NORTH, &only)).collect());
+            let private = share(within)
+                .map(|_| payment(&uuid(rng), &customer(rng, 0.5), &payee(rng), usd(1)));
+            appends.extend([theirs, public, north.decide(private.collect())].concat());
         }
         in_flight.push_back(appends);
         net.close_after(LEDGER_MS, &in_flight.pop_front().unwrap());
-        sides.iter_mut().for_each(|it| it.post(&net));
+        east.catch_up(&net).unwrap();
+        north.post(&net);
     }
-    let Side {
-        times,
-        deals,
-        gateway,
-        ..
-    } = &sides[0];
-    let posted = deals * (LEDGERS - LEDGERS_IN_FLIGHT) / LEDGERS;
-    assert!(gateway.books.tables.received.rows().count() > posted / 4);
-    let [decide, read, post] = [(0, *deals), (1, posted), (2, posted)]
-        .map(|(step, count)| times[step].as_secs_f64() * 1e6 / count as f64);
+    let rows = |table| north.store.keys().filter(|it| it.0 == table).count();
+    let turns = LEDGERS * TURNS_IN_A_LEDGER;
+    assert_eq!(rows("answers"), (within + sent) * turns);
+    assert_eq!(rows("received"), received * turns);
+    assert_eq!(north.gateway.books.head.open, Default::default());
+    let deals = north.deals as f64;
+    let [fetch, decide, post, evict] = north.times.map(|it| it.as_secs_f64() * 1e6 / deals);
     println!(
-        "decide {decide:.2}, read {read:.2}, post {post:.2}: {:.2} µs a deal",
-        decide + read + post
+        "fetch {fetch:.2}, decide {decide:.2}, post {post:.2}, evict {evict:.2}: {:.2} µs a deal; {:.2} keys fetched for each; {} postings lacked rows",
+        fetch + decide + post + evict,
+        north.fetched_keys as f64 / deals,
+        north.repeated_postings,
     );
 }
