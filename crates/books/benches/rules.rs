@@ -13,7 +13,9 @@ use std::time::{Duration, Instant};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use trellis_books::records::{Carried, Chunk, Rules};
-use trellis_books::{Asked, Books, Change, Decision, Reader, Request, RowsNeeded, Tables, post};
+use trellis_books::{
+    Asked, Books, Change, Decision, Foresight, Reader, Request, RowsNeeded, Tables, post,
+};
 use trellis_ledger::{Payment, PublicKey};
 
 use self::network::*;
@@ -154,7 +156,8 @@ impl Owner {
     fn decide(&mut self, requests: Vec<Request>) -> Vec<Payment> {
         let asked = Vec::from_iter(requests.into_iter().map(Asked::from));
         self.timed(Work::Fetch, |Gateway { writer, books, .. }| {
-            (asked.iter()).for_each(|it| it.request.foresee(&writer.network, &mut books.tables));
+            let requests = asked.iter().map(|it| &it.request);
+            Foresight::of_requests(requests, &writer.network).read(&mut books.tables);
         });
         self.fetch();
         let (mut rest, mut appends) = (&asked[..], Vec::new());

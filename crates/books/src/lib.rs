@@ -18,6 +18,7 @@
 //! | `compact`, `anchor`, `bindings` | How version 2 lays out an append, the page that it names, and the one reference of its remittances |
 //! | `books`, `table`, `encoded` | The books in memory: all of them, or the rows that a database has given so far, and the same as bytes |
 //! | `reader`, `dump` | The part of a ledger that concerns one firm, and the same for checkers |
+//! | `foresight` | The rows that requests and ledgers will need |
 //! | `posting` | What each record and each effect of a ledger does to the books |
 //! | `deciding` | What a request may become, beside the appends that are in flight |
 
@@ -29,6 +30,7 @@ mod deciding;
 mod dump;
 mod encoded;
 mod envelope;
+mod foresight;
 mod keys;
 mod posting;
 mod reader;
@@ -50,6 +52,7 @@ pub use deciding::{
 pub use dump::{Line, Logged};
 pub use encoded::{EncodedChange, EncodedTable};
 pub use envelope::{Unreadable, sign_append};
+pub use foresight::Foresight;
 pub use keys::{AccountKeys, RecordsVersion, ViewKey};
 pub use posting::{Posted, Stop, post, reference_within_firm};
 pub use reader::{Extract, Reader};

@@ -6,7 +6,8 @@
 use std::collections::BTreeSet;
 
 use fastbloom::BloomFilter;
-use trellis_ledger::accounts::{Act, Append, Effect, Outcome, Terms};
+use hashbrown::HashMap;
+use trellis_ledger::accounts::{Act, Append, Effect, Outcome, Step, Terms};
 use trellis_ledger::{AssetId, Freeze, Hash, Header, Ledger, PaymentView, PublicKey};
 
 use crate::envelope::{Contents, Envelope};
@@ -68,6 +69,8 @@ pub(crate) struct Appended {
     pub append: Append,
     /// The id of the transfer that each step initiates.
     pub initiated: Vec<Option<Hash>>,
+    /// When the first step that authorizes each transfer expires.
+    pub authorized: HashMap<Hash, u64>,
     /// With the signing key whose seed opened them.
     pub contents: Option<(PublicKey, Contents)>,
 }
@@ -228,9 +231,18 @@ impl Reader {
         for transfer in append.transfers(self.account, id) {
             initiated[usize::from(transfer.place)] = transfer.id(&self.network);
         }
+        let authorized = append.steps.iter().rev().filter_map(|step| match *step {
+            Step::Authorize {
+                transfer,
+                expiry_ms,
+                ..
+            } => Some((transfer, expiry_ms)),
+            _ => None,
+        });
         Appended {
             id,
             expiry_ms,
+            authorized: authorized.collect(),
             append,
             initiated,
             contents,

@@ -35,6 +35,15 @@ impl Text {
         Text(SmolStr::new_inline("_suspense"))
     }
 
+    /// Every order makes two, so this does without formatting. The `prefix` must be plain ASCII.
+    pub(crate) fn with_id(prefix: &[u8; 4], id: Id) -> Text {
+        let mut text = [0; 4 + 2 * size_of::<Id>()];
+        let (start, digits) = text.split_at_mut(prefix.len());
+        start.copy_from_slice(prefix);
+        hex::encode_to_slice(id.0, digits).expect("it has two digits for each byte");
+        Text(str::from_utf8(&text).expect("it is ASCII").into())
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }

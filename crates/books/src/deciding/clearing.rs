@@ -11,8 +11,8 @@ use crate::books::Books;
 impl Placement {
     /// Whether the writer would clear it if nothing were in flight. If not, only the writer can say what becomes of it.
     pub fn is_clear(&self, books: &mut Books, network: Hash, grounds: &Grounds) -> bool {
-        let (mut refusals, ahead, uncredited) = Default::default();
-        let draft = &mut Draft::new(books, network, 0, &[], &mut refusals, &ahead, &uncredited);
+        let (refusals, ahead, uncredited) = Default::default();
+        let draft = &mut Draft::new(books, network, 0, &[], &refusals, &ahead, &uncredited);
         let clear = |draft: &mut Draft| deals::clear(draft, self);
         draft.is_live()
             && grounds.check(draft).is_ok()

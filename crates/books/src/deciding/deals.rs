@@ -312,17 +312,14 @@ pub fn undecided(draft: &mut Draft, key: &Key) -> Result<Option<Review>, Decisio
 
 fn record(
     draft: &mut Draft,
-    Passed { deal, subjects }: Passed,
+    Passed { deal, mut subjects }: Passed,
     subject: Subject,
     step: Option<Step>,
 ) -> Decided {
-    let (has_transfer, record) = (step.is_some(), Record::Deal(deal.clone().into()));
-    let subjects = subjects.into_iter().chain([subject]).collect();
+    subjects.push(subject);
     draft.push(Item {
-        record,
+        record: Record::Deal(deal.into()),
         step,
         subjects,
-    })?;
-    draft.reserved.add_deal(&deal, has_transfer);
-    Ok(())
+    })
 }

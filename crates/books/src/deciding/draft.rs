@@ -12,7 +12,7 @@ use super::guards::Freezes;
 use super::open_orders::OpenOrders;
 use super::refusals::Refusals;
 use super::request::Decision;
-use super::reserved::{Ahead, Budget, Reserved, Subject};
+use super::reserved::{Ahead, Budget, Reserving, Subject};
 use super::uncredited::Uncredited;
 use crate::anchor::Anchor;
 use crate::bindings::Bindings;
@@ -49,10 +49,11 @@ pub struct Draft<'a> {
     pub is_present: bool,
     pub grounds: Decided,
     pub uncredited: &'a Uncredited,
-    refusals: &'a mut Refusals,
+    earlier_refusals: &'a Refusals,
+    pub refusals: Refusals,
     ahead: &'a Ahead,
     pub open_orders: OpenOrders,
-    pub reserved: Reserved,
+    pub reserved: Reserving,
     /// A request has had to wait only because of what this append already has.
     pub lacked_room: bool,
     /// With the places of their steps.
@@ -90,7 +91,7 @@ impl<'a> Draft<'a> {
         network: Hash,
         expiry_ms: u64,
         least_amounts: &'a [u64],
-        refusals: &'a mut Refusals,
+        earlier_refusals: &'a Refusals,
         ahead: &'a Ahead,
         uncredited: &'a Uncredited,
     ) -> Draft<'a> {
@@ -107,10 +108,11 @@ impl<'a> Draft<'a> {
             is_present: true,
             grounds: Ok(()),
             uncredited,
-            refusals,
+            earlier_refusals,
+            refusals: Refusals::default(),
             ahead,
             open_orders: OpenOrders::default(),
-            reserved: Reserved::default(),
+            reserved: Reserving::default(),
             lacked_room: false,
             bindings: Vec::new(),
             append: Append::default(),
@@ -137,9 +139,7 @@ impl<'a> Draft<'a> {
 
     /// A request waits while a row that it reads or writes has a change in flight.
     pub fn await_changes(&self, subject: &Subject) -> Decided {
-        wait_unless(
-            !self.ahead.subjects.contains_key(subject) && !self.reserved.subjects.contains(subject),
-        )
+        wait_unless(!self.ahead.has(subject) && !self.reserved.has(subject))
     }
 
     /// For whatever rests on a fact that no append brings, such as a deposit or a freeze.
@@ -183,11 +183,7 @@ impl<'a> Draft<'a> {
 
     /// By all that is in flight.
     pub fn taken(&self, budget: &Budget) -> i128 {
-        let taken = [
-            self.ahead.budgets.get(budget),
-            self.reserved.budgets.get(budget),
-        ];
-        taken.into_iter().flatten().sum()
+        self.ahead.taken(budget) + self.reserved.taken(budget)
     }
 
     pub fn push(
@@ -215,9 +211,12 @@ impl<'a> Draft<'a> {
             self.has_room_for(bytes) && self.payouts + payouts <= MAX_PAYOUTS,
         )?;
         (self.bytes, self.payouts) = (self.bytes + bytes, self.payouts + payouts);
+        if let Record::Deal(deal) = &record {
+            self.reserved.add_deal(deal, step.is_some());
+        }
         self.records.push(record);
         self.append.steps.extend(step);
-        self.reserved.subjects.extend(subjects);
+        subjects.into_iter().for_each(|it| self.reserved.add(it));
         Ok(())
     }
 
@@ -247,7 +246,7 @@ impl<'a> Draft<'a> {
     pub fn push_unpaid(&mut self, record: Record, key: Id, payer: &Text) -> Decided {
         self.await_changes(&Subject::Key(key))?;
         stop_if(
-            !self.refusals.has_room_for(payer),
+            !self.earlier_refusals.has_room_for(payer, &self.refusals),
             Decision::TooManyRefusals,
         )?;
         self.push(Item::new(record, Subject::Key(key)))?;
@@ -292,7 +291,7 @@ impl<'a> Draft<'a> {
 
     /// `None` if nothing was recorded.
     pub fn sign(
-        mut self,
+        self,
         keys: &AccountKeys,
         names: BTreeSet<ShortId>,
         anchor: Anchor,
@@ -322,8 +321,9 @@ impl<'a> Draft<'a> {
         let payment = payment.expect("each item was let in only if it fitted");
         let id = payment.view().id(&self.network);
         let initiated = append.transfers(head.address, id);
-        let ids = initiated.filter_map(|transfer| transfer.id(&self.network));
-        self.reserved.subjects.extend(ids.map(Subject::Transfer));
+        let initiated = Vec::from_iter(initiated.filter_map(|it| it.id(&self.network)));
+        // Their ids cover the basis, which covers every record that these books have posted. So none of those can name them.
+        self.books.tables.transfers.note_absent(&initiated);
         let steps = self.records.iter().filter_map(|record| {
             let Record::Deal(deal) = record else {
                 return None;
@@ -333,13 +333,15 @@ impl<'a> Draft<'a> {
             };
             Some((deal.order.as_ref()?.key.id, step))
         });
+        let mut steps = Vec::from_iter(steps);
+        steps.sort_unstable();
         Ok(Some(Flight {
             id,
             payment,
             basis: account.basis.count,
             decided_ms: head.close_time_ms,
-            steps: steps.collect(),
-            reserved: self.reserved,
+            steps,
+            reserved: self.reserved.finish(&initiated).into(),
         }))
     }
 }

@@ -1,6 +1,6 @@
 //! An append in flight.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::{Hash, Payment};
@@ -19,8 +19,9 @@ pub struct Flight {
     /// How many appends its basis has, and the close time of the ledger that it was decided on.
     pub(super) basis: u64,
     pub(super) decided_ms: u64,
-    pub(super) steps: BTreeMap<Id, u16>,
-    pub(super) reserved: Reserved,
+    /// By rising ids.
+    pub(super) steps: Vec<(Id, u16)>,
+    pub(super) reserved: Arc<Reserved>,
 }
 
 impl Flight {
@@ -42,6 +43,7 @@ impl Flight {
 
     /// The step that initiates the transfer of the order with this id.
     pub fn step_of(&self, order: Id) -> Option<u16> {
-        self.steps.get(&order).copied()
+        let place = self.steps.binary_search_by_key(&order, |(id, _)| *id);
+        Some(self.steps[place.ok()?].1)
     }
 }

@@ -10,7 +10,6 @@ mod clearing;
 mod deals;
 mod draft;
 mod flight;
-mod foresight;
 mod gate;
 mod grounds;
 mod guards;
@@ -148,13 +147,13 @@ impl Writer {
             });
         };
         let expiry_ms = books.head.close_time_ms + self.lifetime_ms;
-        let mut refusals = self.refusals.at(books.head.close_time_ms);
+        self.refusals.go_on_to(books.head.close_time_ms);
         let mut draft = Draft::new(
             books,
             self.network,
             expiry_ms,
             &self.least_amounts,
-            &mut refusals,
+            &self.refusals,
             &self.ahead,
             &self.uncredited,
         );
@@ -170,6 +169,7 @@ impl Writer {
         names.extend(unwitnessed.map(|came| presence::nonce(&self.entropy, came)));
         self.open_orders = draft.open_orders.clone();
         let (blocked, bindings) = (draft.blocked(), draft.bind());
+        let refusals = std::mem::take(&mut draft.refusals);
         let flight = draft.sign(keys, names, self.anchor)?;
         if let Some(flight) = &flight {
             self.adopt(flight.clone());
@@ -178,7 +178,7 @@ impl Writer {
                 self.presence.add_witness(flight.id, came, is_ping);
             }
         }
-        self.refusals = refusals;
+        self.refusals.add(refusals);
         Ok(Written {
             decisions,
             fitted,

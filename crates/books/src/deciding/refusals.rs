@@ -20,20 +20,28 @@ pub struct Refusals {
 }
 
 impl Refusals {
-    /// Those that still count at that time.
-    pub fn at(&self, now_ms: u64) -> Refusals {
-        match now_ms / REFUSAL_WINDOW_MS {
-            window if window > self.window => Refusals {
+    /// Forgets those that no longer count at that time.
+    pub fn go_on_to(&mut self, now_ms: u64) {
+        let window = now_ms / REFUSAL_WINDOW_MS;
+        if window > self.window {
+            *self = Refusals {
                 window,
                 ..Refusals::default()
-            },
-            _ => self.clone(),
+            };
         }
     }
 
-    pub fn has_room_for(&self, payer: &Text) -> bool {
-        let its = self.by_payer.get(payer).copied().unwrap_or(0);
-        self.all < REFUSALS_PER_FIRM && its < REFUSALS_PER_PAYER
+    /// Beside the `new` ones of the append that is being filled.
+    pub fn has_room_for(&self, payer: &Text, new: &Refusals) -> bool {
+        let its = |all: &Refusals| all.by_payer.get(payer).copied().unwrap_or(0);
+        self.all + new.all < REFUSALS_PER_FIRM && its(self) + its(new) < REFUSALS_PER_PAYER
+    }
+
+    pub fn add(&mut self, new: Refusals) {
+        self.all += new.all;
+        for (payer, count) in new.by_payer {
+            *self.by_payer.entry(payer).or_default() += count;
+        }
     }
 
     pub fn count(&mut self, payer: &Text) {

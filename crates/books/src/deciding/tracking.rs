@@ -1,13 +1,12 @@
 //! Which appends a writer has in flight, and what ends them.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use trellis_ledger::AssetId;
 use trellis_ledger::accounts::{Append, ShortId};
 
 use super::Writer;
 use super::flight::Flight;
-use super::reserved::Reserved;
 use crate::envelope::draft_append;
 use crate::rows::Head;
 
@@ -68,8 +67,8 @@ impl Writer {
             payment,
             basis: account.basis.count,
             decided_ms: head.close_time_ms,
-            steps: BTreeMap::new(),
-            reserved: Reserved::default(),
+            steps: Vec::new(),
+            reserved: Arc::default(),
         });
         self.flights.last().cloned()
     }

@@ -4,6 +4,7 @@
 //! transfer can settle in the same ledger that carries its cancellation.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use trellis_ledger::accounts::{Outcome, Step};
 use trellis_ledger::{AssetId, Domain, Hash};
@@ -48,14 +49,7 @@ fn expiry_ms(route: Route, appended: &Appended) -> Option<u64> {
             Step::Initiate(terms) => Some(terms.expiry_ms),
             _ => None,
         },
-        Route::Authorization { transfer: id } => steps.iter().find_map(|step| match *step {
-            Step::Authorize {
-                transfer,
-                expiry_ms,
-                ..
-            } if transfer == id => Some(expiry_ms),
-            _ => None,
-        }),
+        Route::Authorization { transfer } => appended.authorized.get(&transfer).copied(),
     }
 }
 
@@ -174,7 +168,8 @@ impl Posting<'_> {
 
     /// `moved` is what the transfer did to the account.
     pub(super) fn settle(&mut self, transfer: Hash, moved: BTreeMap<AssetId, i128>) {
-        match self.take_open(transfer) {
+        let row = self.close_transfer(transfer);
+        match row.as_ref().and_then(|it| it.open.as_ref()) {
             Some(open) => self.confirm(&open.deal, open.progress, moved),
             None => self.suspend(moved),
         }
@@ -185,7 +180,7 @@ impl Posting<'_> {
             deal,
             mut progress,
             cancellation,
-        }) = self.take_open(transfer)
+        }) = (self.close_transfer(transfer)).and_then(|it| it.open.as_deref().cloned())
         else {
             return;
         };
@@ -248,10 +243,12 @@ impl Posting<'_> {
         }
     }
 
-    fn take_open(&mut self, transfer: Hash) -> Option<OpenDeal> {
-        let open = *self.tables.transfers.get_mut(&transfer)?.open.take()?;
-        self.hold_for(&open.deal, -1);
-        Some(open)
+    /// Returns its row as that was, if it was open.
+    fn close_transfer(&mut self, id: Hash) -> Option<Arc<Transfer>> {
+        let row = self.tables.transfers.get_shared(&id)?.clone();
+        self.tables.transfers.put(Transfer { id, open: None });
+        self.hold_for(&row.open.as_ref()?.deal, -1);
+        Some(row)
     }
 
     fn hold_for(&mut self, deal: &Deal, sign: i8) {

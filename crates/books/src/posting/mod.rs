@@ -23,6 +23,7 @@ use trellis_ledger::{AssetId, Hash, PublicKey};
 
 use crate::anchor::Anchor;
 use crate::books::{Books, RowsNeeded, Tables};
+use crate::foresight::foresee_ledgers;
 use crate::reader::{Appended, Extract, Fact};
 use crate::records::{Record, Refusal, net_of_moves};
 use crate::rows::{Account, Alarm, Entry, Event, Events, Head, Holdings, Link, Stage, Trouble};
@@ -116,6 +117,10 @@ pub fn post(books: &mut Books, run: &[Extract]) -> Result<Result<Posted, Stop>, 
     books.tables.phones.forget();
     if run.iter().any(|it| it.known < books.head.addresses) {
         return Ok(Err(Stop::AddressesUnknown));
+    }
+    if books.head.stage == Stage::Live {
+        foresee_ledgers(run, &mut books.tables);
+        books.check_loaded()?;
     }
     let (mut head, mut posted, mut stopped) = (books.head.clone(), Posted::default(), None);
     for (place, extract) in run.iter().enumerate() {
@@ -371,7 +376,10 @@ impl Posting<'_> {
         (self.head.last, self.head.close_time_ms) = (ledger, self.now_ms);
         self.note_holdings();
         self.note_low_balances();
-        self.posted.entries.extend(self.entries);
+        match self.posted.entries.is_empty() {
+            true => self.posted.entries = self.entries,
+            false => self.posted.entries.extend(self.entries),
+        }
         self.posted.alarms.extend(self.alarms);
         if !self.events.is_empty() {
             let (close_time_ms, events) = (self.now_ms, self.events);

@@ -74,7 +74,7 @@ pub enum Reviewed {
 
 impl Review {
     pub fn id_of_order(payment: Id) -> Text {
-        Text::new(format!("pay_{payment}")).expect("it is short and plain")
+        Text::with_id(b"pay_", payment)
     }
 
     pub fn is_open(&self) -> bool {

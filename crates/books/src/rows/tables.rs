@@ -199,26 +199,30 @@ impl Spent {
 }
 
 macro_rules! keyed {
-    ($($row:ty: $key:ty = |$it:ident| $value:expr;)+) => {$(
+    ($($row:ty: $key:ty = |$it:ident| $value:expr $(, touches $($field:expr),+)?;)+) => {$(
         impl Row for $row {
             type Key = $key;
             fn key(&self) -> $key {
                 let $it = self;
                 $value
             }
+            $(fn touch(&self) -> usize {
+                let $it = self;
+                0 $(^ $field as usize)+
+            })?
         }
     )+};
 }
 
 keyed! {
-    Customer: Text = |it| it.profile.id.clone();
+    Customer: Text = |it| it.profile.id.clone(), touches it.profile.accepts_remittances, it.controls.blocked, it.controls.daily_limits.len();
     Phone: Text = |it| it.number.clone();
     Address: PublicKey = |it| it.address;
-    Balance: (Text, AssetId) = |it| (it.customer.clone(), it.asset);
+    Balance: (Text, AssetId) = |it| (it.customer.clone(), it.asset), touches it.amount, it.unswept, it.screening, it.spent.day, it.frozen.len(), it.asset;
     Deposits: u64 = |it| it.block;
     Answered: Id = |it| it.id;
     Refused: Id = |it| it.refusal.key.id;
-    Transfer: Hash = |it| it.id;
+    Transfer: Hash = |it| it.id, touches it.open.is_some();
     Received: Id = |it| it.reference;
     Claimed: Claim = |it| it.claim;
     TreasuryOrder: Id = |it| it.id;
