@@ -17,7 +17,7 @@ import { Process, Site, clearOfMidnight, eventually, sqliteFile, startNetwork, s
 const COLUMNS = {
   SQLite: `SELECT m.name || '.' || c.name AS name FROM sqlite_schema AS m, pragma_table_info(m.name) AS c`,
   // SQLite has those four in files of their own.
-  PostgreSQL: `SELECT table_name || '.' || column_name AS name FROM information_schema.columns WHERE table_schema = 'public' AND table_name NOT IN ('flights', 'turn', 'promise', 'owed_blocks')`,
+  PostgreSQL: `SELECT table_name || '.' || column_name AS name FROM information_schema.columns WHERE table_schema = 'public' AND table_name NOT IN ('appends_in_flight', 'last_turn', 'promise', 'owed_blocks')`,
 };
 /** A change to the database, the one that undoes it, and the differences that reconciliation must then report. */
 const WRONG_BOOKS = [

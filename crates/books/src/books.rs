@@ -38,9 +38,9 @@ macro_rules! tables {
                 Tables { $($name: Table::new(is_whole),)+ }
             }
 
-            /// Tables that want what these did, so that a database can load them while these are in use.
-            pub fn take_wanted(&mut self) -> Tables {
-                Tables { $($name: self.$name.take_wanted(),)+ }
+            /// Has the `other` tables want what these did, so that a database can load them while these are in use.
+            pub fn pass_wanted(&mut self, other: &mut Tables) {
+                $(self.$name.pass_wanted(&mut other.$name);)+
             }
 
             /// Takes in the rows that it lacks. Its own may be newer than those `fetched`.

@@ -264,6 +264,28 @@ impl Reader {
 }
 
 impl Extract<'_> {
+    /// The hashes of the details in its records of customers.
+    pub fn new_details(&self) -> Vec<Hash> {
+        let appended = self.facts.iter().filter_map(|it| match it {
+            Fact::Appended(it) => it.contents.as_ref(),
+            _ => None,
+        });
+        let mut hashes = Vec::new();
+        for record in appended.flat_map(|(_, it)| &it.records) {
+            match record {
+                Record::Customer(profile) => hashes.extend(profile.details),
+                Record::Base(chunk) => {
+                    hashes.extend(chunk.items.iter().filter_map(|it| match it {
+                        Carried::Customer(profile, _) => profile.details,
+                        _ => None,
+                    }))
+                }
+                _ => {}
+            }
+        }
+        hashes
+    }
+
     /// Whether it moves nothing but the books' head.
     pub fn is_empty(&self) -> bool {
         self.facts.is_empty()

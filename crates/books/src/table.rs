@@ -210,11 +210,8 @@ impl<R: Row> Table<R> {
 
 /// For books that stay in memory from ledger to ledger, ahead of their database.
 impl<R: Row> Table<R> {
-    pub(crate) fn take_wanted(&mut self) -> Table<R> {
-        Table {
-            wanted: std::mem::take(&mut self.wanted),
-            ..Table::default()
-        }
+    pub(crate) fn pass_wanted(&mut self, other: &mut Table<R>) {
+        other.wanted.extend(std::mem::take(&mut self.wanted));
     }
 
     pub(crate) fn absorb(&mut self, fetched: Table<R>) {

@@ -1,40 +1,38 @@
-//! The last part of a request's way: reading its key's answer, and waiting for what an outcome must wait for.
+//! The last part of a request's way: reading its key's answer, and waiting for the result of a transfer.
 
-use std::collections::BTreeMap;
-
+use hashbrown::HashMap;
 use trellis_books::rows::Answered;
-use trellis_books::{Change, Decision, Id, Request, Table};
-use trellis_pages::{Twin, Version};
+use trellis_books::{Decision, Id, Table};
 
-use crate::interface::{Outcome, Step};
-use crate::limits::RUNNING_MS;
-use crate::memory::{Awaited, Memory};
-use crate::outbox::{Asker, Outbox};
+use crate::fetches::Awaited;
+use crate::interface::{Asker, Outcome, Unanswered};
+use crate::memory::Memory;
+use crate::outbox::Outbox;
 use crate::queue::Job;
 
 pub struct Ended {
     pub job: Job,
     pub decision: Decision,
-    /// Its record may have done nothing, as a `Shortfall` does if the money came in time. Without an answer it is decided again.
-    pub may_be_void: bool,
+    pub if_unanswered: IfUnanswered,
+}
+
+/// What becomes of a request whose key has no answer.
+#[derive(Clone, Copy)]
+pub enum IfUnanswered {
+    GiveDecision,
+    /// Its record may have done nothing, as a `Shortfall` does if the money came in time.
+    DecideAgain,
+    TurnAway,
 }
 
 #[derive(Default)]
 pub struct Answers {
     pub ended: Vec<Ended>,
     /// They wait until their keys' transfers have a result, and have not been looked up yet.
-    pub new_watches: Vec<(Id, Asker)>,
+    pub new_watches: Vec<(Id, Box<dyn Asker>)>,
     rows: Awaited,
     /// A posting wakes only those whose answers it has changed.
-    watches: BTreeMap<Id, Vec<Asker>>,
-    erasures: Vec<Erasure>,
-}
-
-struct Erasure {
-    asker: Asker,
-    step: Step,
-    /// One in which the database has destroyed the keys.
-    version: Option<Version>,
+    watches: HashMap<Id, Vec<Box<dyn Asker>>>,
 }
 
 impl Answers {
@@ -47,8 +45,8 @@ impl Answers {
             let ended = self.ended.iter().map(|it| it.job.asked.request.payment());
             ended.chain(self.new_watches.iter().map(|(id, _)| Some(*id)))
         };
-        let found = memory.attempt(out, |books| {
-            let mut find = |id| books.tables.answers.get(&id).cloned().map(Box::new);
+        let found = memory.attempt(|books| {
+            let mut find = |id| books.tables.answers.get(&id).cloned();
             Ok(Vec::from_iter(ids().map(|id| id.and_then(&mut find))))
         });
         self.rows = found.as_ref().err().copied();
@@ -56,100 +54,68 @@ impl Answers {
             return Vec::new();
         };
         let watched = found.split_off(self.ended.len());
-        for ((id, asker), answer) in std::mem::take(&mut self.new_watches)
-            .into_iter()
-            .zip(watched)
-        {
+        for ((id, asker), answer) in self.new_watches.drain(..).zip(watched) {
             match answer {
                 Some(it) if it.answer.is_pending() => {
                     self.watches.entry(id).or_default().push(asker)
                 }
-                answer => out.end(asker.ticket, done(answer)),
+                answer => out.end(asker, done(answer)),
             }
         }
         let mut again = Vec::new();
-        for (ended, answer) in std::mem::take(&mut self.ended).into_iter().zip(found) {
-            let Ended { job, decision, .. } = &ended;
-            match job.errand.asker {
-                _ if ended.may_be_void && answer.is_none() => again.push(ended.job),
-                Some(asker) if *decision == Decision::Done && is_erasure(&job.asked.request) => {
-                    let (step, version) = (memory.posted(), None);
-                    self.erasures.push(Erasure {
-                        asker,
-                        step,
-                        version,
-                    });
-                }
-                Some(asker) => {
-                    let decision = *decision;
-                    out.end(asker.ticket, Outcome::Decided { decision, answer });
-                }
-                None => {}
+        for (
+            Ended {
+                job,
+                decision,
+                if_unanswered,
+            },
+            answer,
+        ) in self.ended.drain(..).zip(found)
+        {
+            match (&answer, if_unanswered) {
+                (None, IfUnanswered::DecideAgain) => again.push(job),
+                (None, IfUnanswered::TurnAway) => out.end(job.asker, Err(Unanswered::Unready)),
+                _ => out.end(job.asker, Ok(Outcome { decision, answer })),
             }
         }
         again
     }
 
-    pub fn note_posting(&mut self, changes: &Table<Answered>, out: &mut Outbox) {
+    /// The watches of the answers that it has changed are looked up again.
+    pub fn note_posting(&mut self, changes: &Table<Answered>) {
         if self.watches.is_empty() {
             return;
         }
-        let settled = changes
+        let is_pending = |row: &Answered| row.answer.is_pending();
+        for change in changes
             .changes()
-            .filter(|it| !it.row.is_some_and(|row| row.answer.is_pending()));
-        for change in settled {
-            for asker in self.watches.remove(change.key).into_iter().flatten() {
-                out.end(asker.ticket, done(change.row.cloned().map(Box::new)));
-            }
+            .filter(|it| !it.row.is_some_and(is_pending))
+        {
+            let askers = self.watches.remove(change.key).into_iter().flatten();
+            self.new_watches.extend(askers.map(|it| (*change.key, it)));
         }
     }
 
-    /// An erasure is done once the database, this folder and that of each twin which runs have destroyed its keys. The first two
-    /// have those of the postings up to `followed`.
-    pub fn note_exchange(
-        &mut self,
-        followed: Step,
-        now: Version,
-        twins: &[Twin],
-        out: &mut Outbox,
-    ) {
-        self.erasures.retain_mut(|it| {
-            if it.step > followed {
-                return true;
-            }
-            it.version.take_if(|it| !now.includes(*it));
-            let version = *it.version.get_or_insert(now);
-            let has_erased = |twin: &Twin| twin.in_step.is_some_and(|it| it.includes(version));
-            let is_done = (twins.iter()).all(|it| it.silent_ms >= RUNNING_MS || has_erased(it));
-            if is_done {
-                out.end(it.asker.ticket, done(None));
-            }
-            !is_done
-        });
+    /// For memory that has started again, and so may have passed over their results.
+    pub fn watch_anew(&mut self) {
+        let mut all = Vec::from_iter(self.watches.drain());
+        all.sort_unstable_by_key(|(id, _)| *id);
+        for (id, askers) in all {
+            (self.new_watches).extend(askers.into_iter().map(|it| (id, it)));
+        }
     }
 
-    pub fn sweep(&mut self, now_ms: u64, out: &mut Outbox) {
-        self.ended.retain(|it| it.job.waits_on(now_ms, out));
-        (self.new_watches).retain(|(_, it)| it.waits_on(now_ms, out));
-        self.erasures.retain(|it| it.asker.waits_on(now_ms, out));
+    pub fn sweep(&mut self, out: &mut Outbox) {
+        self.ended.retain(|it| out.keeps(&*it.job.asker));
+        self.new_watches.retain(|(_, it)| out.keeps(&**it));
         self.watches.retain(|_, askers| {
-            askers.retain(|it| it.waits_on(now_ms, out));
+            askers.retain(|it| out.keeps(&**it));
             !askers.is_empty()
         });
     }
 }
 
-fn is_erasure(request: &Request) -> bool {
-    matches!(
-        request,
-        Request::Change {
-            change: Change::Erasure(_),
-            ..
-        }
-    )
-}
-
-fn done(answer: Option<Box<Answered>>) -> Outcome {
+fn done(answer: Option<Answered>) -> Result<Outcome, Unanswered> {
     let decision = Decision::Done;
-    Outcome::Decided { decision, answer }
+    Ok(Outcome { decision, answer })
 }

@@ -6,51 +6,47 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use trellis_books::rows::{Account, Head};
-use trellis_books::{Decision, Flight, Request, Writer};
+use trellis_books::rows::Account;
+use trellis_books::{Bindings, Decision, Flight, Request, Writer};
 use trellis_ledger::Hash;
-use trellis_ledger::accounts::{Append, ShortId, Step};
-use trellis_pages::{Process, Twin};
+use trellis_ledger::accounts::{Append, ShortId};
 
-use crate::answers::Ended;
-use crate::interface::Output;
-use crate::limits::{ENDED_FLIGHT_MS, OVERDUE_MS, TAKEOVER_MS};
+use crate::answers::{Ended, IfUnanswered};
+use crate::interface::{Output, SentTransfer};
+use crate::limits::TIDYING_MS;
+use crate::memory::Memory;
 use crate::outbox::Outbox;
 use crate::queue::Job;
+use crate::trail::Step;
 
 /// Twice as many as the books remember.
 const REMEMBERED_NAMES: usize = 1_024;
 
+#[derive(Default)]
 pub struct Flights {
-    me: Process,
     open: BTreeMap<Hash, Open>,
     /// Of the turn that is being committed.
-    uncommitted: Vec<Hash>,
+    uncommitted: Vec<(Hash, Append, Option<Arc<Bindings>>)>,
+    /// A twin may not have posted the ledger that ended one, so it stays in the database until that step is saved.
     ended: VecDeque<Past>,
-    /// Those that the database need not keep any longer. They may name phone numbers, so this is emptied only by a reply.
-    old: Vec<Hash>,
+    /// How many of those the exchange under way deletes. They may name phone numbers, so only its reply ends that duty.
+    deleting: usize,
     /// What each of the latest appends names, whether it has ended or not.
     names: BTreeMap<ShortId, Vec<ShortId>>,
 }
 
 struct Open {
-    shared: Shared,
+    flight: Arc<Flight>,
+    is_own: bool,
+    is_sent: bool,
     /// How many appends its basis has.
     basis: u64,
     jobs: Vec<Job>,
-    since_ms: u64,
-    is_sent: bool,
-}
-
-struct Shared {
-    flight: Arc<Flight>,
-    /// Who makes its offers, if it has any to make.
-    offerer: Option<Process>,
-    author: Process,
 }
 
 struct Past {
-    shared: Shared,
+    id: Hash,
+    step: Step,
     ended_ms: u64,
 }
 
@@ -63,105 +59,99 @@ pub struct Landed {
 }
 
 impl Flights {
-    pub fn new(me: Process) -> Flights {
-        Flights {
-            me,
-            open: BTreeMap::new(),
-            uncommitted: Vec::new(),
-            ended: VecDeque::new(),
-            old: Vec::new(),
-            names: BTreeMap::new(),
-        }
-    }
-
     pub fn has_own(&self) -> bool {
-        self.open.values().any(|it| it.shared.author == self.me)
+        self.open.values().any(|it| it.is_own)
     }
 
     /// For one that the writer has just signed. It is sent once its turn is committed.
-    pub fn add_own(&mut self, flight: Flight, jobs: Vec<Job>, now_ms: u64) {
-        self.uncommitted.push(flight.id);
-        self.add(self.me, flight, jobs, now_ms);
+    pub fn add_own(&mut self, flight: Flight, bindings: Option<Bindings>, jobs: Vec<Job>) {
+        let append = self.add(flight.into(), true, jobs);
+        (self.uncommitted).push((append.0, append.1, bindings.map(Arc::new)));
     }
 
-    /// Returns whether it was new.
+    pub fn turn(&self) -> Vec<Arc<Flight>> {
+        let open = self
+            .uncommitted
+            .iter()
+            .filter_map(|it| self.open.get(&it.0));
+        open.map(|it| it.flight.clone()).collect()
+    }
+
+    /// For one that the database has. Returns whether it was new.
     pub fn adopt(
         &mut self,
-        author: Process,
         flight: Flight,
         writer: &mut Writer,
-        now_ms: u64,
+        step: Step,
+        ended_ms: u64,
     ) -> bool {
-        let is_new = !self.names.contains_key(&ShortId::of(&flight.id));
+        let (id, is_new) = (
+            flight.id,
+            !self.names.contains_key(&ShortId::of(&flight.id)),
+        );
         if is_new {
             writer.adopt(flight.clone());
-            self.add(author, flight, Vec::new(), now_ms);
-        } else if !self.open.contains_key(&flight.id)
-            && self.ended.iter().all(|it| it.shared.flight.id != flight.id)
-        {
+            self.add(flight.into(), false, Vec::new());
+        } else if !self.open.contains_key(&id) && self.ended.iter().all(|it| it.id != id) {
             // A restore has brought it back.
-            self.old.push(flight.id);
+            self.ended.push_back(Past { id, step, ended_ms });
         }
         is_new
     }
 
-    fn add(&mut self, author: Process, flight: Flight, jobs: Vec<Job>, since_ms: u64) {
-        let Append {
+    fn add(&mut self, flight: Arc<Flight>, is_own: bool, jobs: Vec<Job>) -> (Hash, Append) {
+        let append = (flight.payment.view().append()).expect("a flight is an append");
+        let (id, basis, is_sent) = (flight.id, append.basis.count, false);
+        self.names.insert(ShortId::of(&id), append.names.clone());
+        let open = Open {
+            flight,
+            is_own,
+            is_sent,
             basis,
-            names,
-            steps,
-            ..
-        } = append_of(&flight);
-        let initiates = steps.iter().any(|it| matches!(it, Step::Initiate(_)));
-        self.names.insert(ShortId::of(&flight.id), names);
-        let id = flight.id;
-        let shared = Shared {
-            flight: flight.into(),
-            offerer: initiates.then_some(author),
-            author,
+            jobs,
         };
-        let (basis, is_sent) = (basis.count, false);
-        self.open.insert(
-            id,
-            Open {
-                shared,
-                basis,
-                jobs,
-                since_ms,
-                is_sent,
-            },
-        );
+        self.open.insert(id, open);
+        (id, append)
     }
 
-    /// The turn's page is durable, so its appends leave.
-    pub fn launch(&mut self, head: &Head, out: &mut Outbox) {
-        for id in self.uncommitted.drain(..) {
+    /// The turn is committed, so its appends leave.
+    pub fn launch(&mut self, memory: &mut Memory, out: &mut Outbox) {
+        for (id, append, bindings) in self.uncommitted.drain(..) {
             let Some(open) = self.open.get_mut(&id) else {
                 continue;
             };
             open.send(out);
-            open.shared.offerer = None;
-            let (flight, mut told) = (&open.shared.flight, Vec::new());
-            let append = append_of(flight);
-            let mut initiated =
-                BTreeMap::from_iter(append.transfers(head.address, id).map(|it| (it.place, it)));
-            for Job { asked, errand } in &mut open.jobs {
-                errand.items = None;
-                let transfer = match &asked.request {
-                    Request::Authorize { transfer, .. } => Some(transfer.clone()),
-                    request => step_of(flight, request).and_then(|it| initiated.remove(&it)),
+            let transfers = append.transfers(memory.head().address, id);
+            let mut initiated = BTreeMap::from_iter(transfers.map(|it| (it.place, it)));
+            for Job { asked, asker, .. } in &mut open.jobs {
+                let sent = match &asked.request {
+                    Request::Authorize { transfer, .. } => Some((transfer.clone(), None)),
+                    request => step_of(&open.flight, request)
+                        .and_then(|it| Some((initiated.remove(&it)?, bindings.clone()))),
                 };
-                told.extend(errand.asker.map(|it| it.ticket).zip(transfer));
+                asker.note_sent(
+                    sent.map(|(transfer, bindings)| SentTransfer { transfer, bindings }),
+                );
             }
-            if !told.is_empty() {
-                out.push(Output::Transfers(told));
-            }
+            // Posting will read these, whose ids are known only now.
+            memory.foresee(|books| {
+                (open.flight.transfers()).for_each(|it| _ = books.tables.transfers.get(&it));
+            });
         }
+    }
+
+    /// Twins' appends are watched too, since their authors may have died before they sent them.
+    pub fn send_adopted(&mut self, out: &mut Outbox) {
+        let adopted = self
+            .open
+            .values_mut()
+            .filter(|it| !it.is_own && !it.is_sent);
+        adopted.for_each(|it| it.send(out));
     }
 
     /// The turn has lost, or nobody knows. If it was committed after all, its appends come back like those of a dead twin.
     pub fn abandon(&mut self, writer: &mut Writer) -> Vec<Job> {
-        let ids = std::mem::take(&mut self.uncommitted);
+        let ids = Vec::from_iter(self.uncommitted.drain(..).map(|it| it.0));
         writer.release(|it| ids.contains(&it.id));
         let mut jobs = Vec::new();
         for id in ids {
@@ -171,45 +161,41 @@ impl Flights {
         jobs
     }
 
-    /// Ends those that `head` has posted, and those that have no chance left.
+    /// Ends those that memory has posted, and those that have no chance left.
     pub fn land(
         &mut self,
-        head: &Head,
+        memory: &Memory,
         writer: &mut Writer,
-        now_ms: u64,
+        ended_ms: u64,
         out: &mut Outbox,
     ) -> Landed {
-        let mut landed = Landed::default();
+        let (head, step, mut landed) = (memory.head(), memory.posted(), Landed::default());
         let Some(account) = head.account.as_ref() else {
             return landed;
         };
-        writer.release(|it| self.is_beaten(it.id, account));
+        let mut has_rival = false;
+        writer.release(|it| {
+            let winner = self.winner_over(it.id, account);
+            has_rival |= winner.is_some_and(|it| !self.names.contains_key(it));
+            winner.is_some()
+        });
         // This comes last, since it also forgets the witnesses that are no longer in flight.
         writer.release_ended(head, account.basis.count);
         let is_over = |id: &Hash, _: &mut Open| writer.flights().iter().all(|it| it.id != *id);
-        for (id, mut open) in self.open.extract_if(.., is_over) {
+        for (id, open) in self.open.extract_if(.., is_over) {
             let is_accepted = account.has_accepted(&id);
-            if is_accepted {
-                let flight = &open.shared.flight;
-                landed.accepted.extend(open.jobs.into_iter().map(|job| {
-                    let request = &job.asked.request;
-                    Ended {
-                        may_be_void: request.payment().is_some()
-                            && step_of(flight, request).is_none(),
-                        decision: Decision::Done,
-                        job,
-                    }
-                }));
-            } else {
-                landed.given_up.extend(open.jobs);
-                open.shared.offerer = None;
-            }
             if open.is_sent {
                 out.push(Output::Ended { id, is_accepted });
             }
-            let (shared, ended_ms) = (open.shared, now_ms);
-            self.ended.push_back(Past { shared, ended_ms });
+            match is_accepted {
+                true => landed.accepted.extend(open.accepted()),
+                false => landed.given_up.extend(open.jobs),
+            }
+            self.ended.push_back(Past { id, step, ended_ms });
             landed.has_any = true;
+        }
+        if has_rival && !landed.given_up.is_empty() {
+            out.push(Output::Beaten);
         }
         if self.names.len() > REMEMBERED_NAMES {
             let open = Vec::from_iter(self.open.keys().map(ShortId::of));
@@ -218,62 +204,65 @@ impl Flights {
         landed
     }
 
-    /// By the ledger's own rule. An accepted append that no page has told of counts as naming none.
-    fn is_beaten(&self, id: Hash, account: &Account) -> bool {
+    /// An accepted append that keeps this one out, by the ledger's own rule. One that no turn has told of counts as naming none.
+    fn winner_over<'a>(&self, id: Hash, account: &'a Account) -> Option<&'a ShortId> {
         let since = account.basis.count.saturating_sub(self.open[&id].basis) as usize;
         let names = |one: &ShortId, other: &ShortId| {
             (self.names.get(one)).is_some_and(|it| it.binary_search(other).is_ok())
         };
         let (own, mut later) = (ShortId::of(&id), account.recent.iter().rev().take(since));
-        later.any(|other| !names(&own, other) && !names(other, &own))
+        later.find(|other| **other != own && !names(&own, other) && !names(other, &own))
     }
 
-    /// Sends the appends of twins that have fallen silent, and has their offers made.
-    pub fn take_over(&mut self, twins: &[Twin], now_ms: u64, out: &mut Outbox) {
-        let runs =
-            |who: Process| (twins.iter()).any(|it| it.process == who && it.silent_ms < TAKEOVER_MS);
-        for open in self.open.values_mut().filter(|it| !it.is_sent) {
-            if !runs(open.shared.author) || now_ms >= open.since_ms + OVERDUE_MS {
-                open.send(out);
-            }
-        }
-        let open = self.open.values_mut().map(|it| &mut it.shared);
-        for shared in open.chain(self.ended.iter_mut().map(|it| &mut it.shared)) {
-            if shared.offerer.take_if(|it| !runs(*it)).is_some() {
-                out.push(Output::Adopted(shared.flight.clone()));
-            }
-        }
+    /// When an exchange is due only to delete some.
+    pub fn tidying_ms(&self, saved: Step) -> Option<u64> {
+        let first = self.ended.front().filter(|it| it.step <= saved);
+        first.map(|it| it.ended_ms + TIDYING_MS)
     }
 
     /// For an exchange that begins.
-    pub fn old(&mut self, now_ms: u64) -> Vec<Hash> {
-        let old = (self.ended).partition_point(|it| it.ended_ms + ENDED_FLIGHT_MS <= now_ms);
-        (self.old).extend(self.ended.drain(..old).map(|it| it.shared.flight.id));
-        self.old.clone()
+    pub fn begin_deleting(&mut self, saved: Step) -> Vec<Hash> {
+        self.deleting = self.ended.partition_point(|it| it.step <= saved);
+        let ids = self.ended.iter().take(self.deleting).map(|it| it.id);
+        ids.filter(|it| !self.open.contains_key(it)).collect()
     }
 
     pub fn note_deleted(&mut self) {
-        self.old.clear();
+        self.ended.drain(..std::mem::take(&mut self.deleting));
     }
 
-    pub fn sweep(&mut self, now_ms: u64, out: &mut Outbox) {
+    pub fn sweep(&mut self, out: &mut Outbox) {
         for open in self.open.values_mut() {
-            open.jobs.retain(|it| it.waits_on(now_ms, out));
+            open.jobs.retain(|it| out.keeps(&*it.asker));
         }
     }
 }
 
 impl Open {
     fn send(&mut self, out: &mut Outbox) {
-        let Flight { id, payment, .. } = &*self.shared.flight;
-        let (id, append) = (*id, payment.clone());
-        out.push(Output::Send { id, append });
+        let (flight, is_own) = (self.flight.clone(), self.is_own);
+        out.push(Output::Send { flight, is_own });
         self.is_sent = true;
     }
-}
 
-fn append_of(flight: &Flight) -> Append {
-    (flight.payment.view().append()).expect("a flight is an append")
+    fn accepted(self) -> impl Iterator<Item = Ended> {
+        self.jobs.into_iter().map(move |job| {
+            let request = &job.asked.request;
+            let may_be_void = request.payment().is_some()
+                && !matches!(request, Request::Refer(_))
+                && step_of(&self.flight, request).is_none();
+            let if_unanswered = match may_be_void {
+                true => IfUnanswered::DecideAgain,
+                false => IfUnanswered::GiveDecision,
+            };
+            let decision = Decision::Done;
+            Ended {
+                job,
+                decision,
+                if_unanswered,
+            }
+        })
+    }
 }
 
 fn step_of(flight: &Flight, request: &Request) -> Option<u16> {

@@ -3,99 +3,104 @@
 use std::sync::Arc;
 
 use trellis_books::rows::{Answered, Head};
-use trellis_books::{Asked, Books, Decision, Flight, Posted, Stamp, Stop, Tables, Text};
+use trellis_books::{Bindings, Books, Decision, Flight, Posted, Tables};
+use trellis_ledger::Hash;
 use trellis_ledger::accounts::Transfer;
-use trellis_ledger::{Domain, Hash, Payment};
-use trellis_pages::{Epoch, Item};
 
-/// The driver's own name for a request. Each gets exactly one [`Output::Outcome`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
+use crate::exchanges::Call;
+use crate::fetches::Fetch;
+use crate::ledgers::Unposted;
+use crate::trail::Step;
 
 #[derive(Clone, Copy)]
 pub struct Now {
-    /// By a clock that never goes back. Deadlines are by this one.
+    /// By a clock that never goes back.
     pub ms: u64,
     /// The machine's time of day, which may be wrong.
     pub clock_ms: u64,
-    /// Secret, and new for each call, since a snapshot of a process's memory may be started twice.
+    /// New for each call, since a snapshot of a process's memory may be started twice.
     pub entropy: Hash,
-    /// A new one, from the same counter as the requests' own.
-    pub stamp: Stamp,
 }
 
-impl Now {
-    /// For what anyone can read in an append. The keys of a page are drawn from the secret one.
-    pub(crate) fn public_entropy(&self) -> Hash {
-        Domain::new("trellis/engine-nonce").hash(&self.entropy.0)
-    }
+/// Whoever waits for the outcome of a request. The engine's thread calls all but the last of these, so they must be quick.
+pub trait Asker: Send {
+    /// If not, the request is withdrawn. An append that has it may still be accepted, and a block stays owed.
+    fn is_waiting(&self) -> bool;
+    /// It has passed its fence, and its rows are in memory.
+    fn note_read(&mut self) {}
+    /// Its append leaves. If that is given up, the request is decided again, and may get another transfer.
+    fn note_sent(&mut self, _transfer: Option<SentTransfer>) {}
+    fn end(self: Box<Self>, outcome: Result<Outcome, Unanswered>);
 }
 
-pub struct Ask {
-    pub ticket: Ticket,
-    pub asked: Asked,
-    /// The details whose hashes it has. They are kept if it is recorded, in the page that its append names.
-    pub items: Option<Arc<[Item]>>,
-    pub deadline_ms: u64,
+/// The transfer that a request initiates or authorizes.
+pub struct SentTransfer {
+    pub transfer: Transfer,
+    /// Those of the append that initiates it, if that has a root of them.
+    pub bindings: Option<Arc<Bindings>>,
 }
 
 /// A read of rows by their keys.
 pub trait Look: Send {
     /// It is run again until it has had all the rows that it read.
     fn run(&mut self, books: &mut Books);
-    /// `is_sound` says whether the last run counts. If not, the books were behind until the deadline, or too many waited.
-    fn end(self: Box<Self>, is_sound: bool);
+    /// The last run counts, unless there is an error.
+    fn end(self: Box<Self>, read: Result<(), Unanswered>);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Outcome {
-    Decided {
-        /// Never `Recorded`, `Wait` or `Behind`. A request whose append has been posted is `Done`.
-        decision: Decision,
-        /// What the posted books have under the request's idempotency key.
-        answer: Option<Box<Answered>>,
-    },
-    /// The items are in the database and in the folder.
-    Kept,
-    /// Its deadline has passed. If it `has_left` in an append, it may still take effect.
-    Undecided { has_left: bool },
-    /// Too many wait, so it was not looked at.
-    TurnedAway,
+pub struct Outcome {
+    /// Never `Recorded`, `Wait` or `Behind`. A request whose append has been posted is `Done`.
+    pub decision: Decision,
+    /// What the posted books have under the request's idempotency key.
+    pub answer: Option<Answered>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unanswered {
+    /// Too many wait, so it was not looked at.
+    Full,
+    /// An exchange or a fetch has failed.
+    Failed,
+    /// The books have stayed behind for too long. Only a look ends so.
+    Behind,
+    /// The driver has said that the books are not [ready](crate::Engine::set_ready).
+    Unready,
+}
+
+/// They must be carried out in their order.
 pub enum Output {
-    Outcome(Ticket, Outcome),
-    /// The block that this request asks for is durable, and every twin will put it ahead of all else.
-    Owed(Ticket),
+    /// Call [`Asker::end`].
+    Outcome(Box<dyn Asker>, Box<Result<Outcome, Unanswered>>),
+    /// Call [`Look::end`].
+    Looked(Box<dyn Look>, Result<(), Unanswered>),
     /// Give it back to [`Engine::take_rows`](crate::Engine::take_rows), filled in. Several may run at once.
     Fetch(Box<Fetch>),
-    /// Give it to [`Log::exchange`](trellis_pages::Log::exchange), and the result to
-    /// [`Engine::take_reply`](crate::Engine::take_reply).
-    Exchange(Box<trellis_pages::Request>),
-    /// See that a node takes this append, until it has [`Ended`](Output::Ended).
+    /// Give its reply to [`Engine::take_reply`](crate::Engine::take_reply).
+    Exchange(Box<Call>),
+    /// See that a node takes this append, until it has [`Ended`](Output::Ended). A twin's may have been sent already.
     Send {
-        id: Hash,
-        append: Payment,
+        flight: Arc<Flight>,
+        is_own: bool,
     },
-    /// The transfers that an append initiates or authorizes, for their requests. If it is given up, they get others.
-    Transfers(Vec<(Ticket, Transfer)>),
-    /// The author of this append has fallen silent, so offer those of its transfers that have not ended.
-    Adopted(Arc<Flight>),
     Ended {
         id: Hash,
         is_accepted: bool,
     },
-    /// Webhooks may go at once. Keep it for the store and for SQL's tables, until it may be saved.
-    Posted(Arc<Posting>),
-    /// The postings up to this one may be saved. Tell [`Engine::note_saved`](crate::Engine::note_saved) when the store has them.
-    MaySave(Step),
-    /// The next ledger cannot be posted. Nothing is answered until it is given again, and can be.
-    Stopped(Stop),
+    /// Appends have lost to one of a copy that shares no database with this gateway.
+    Beaten,
+    /// Webhooks may go at once. Save it, and then tell [`Engine::note_saved`](crate::Engine::note_saved).
+    Posted(Box<Posting>),
+    /// The ledger that was given last has not been posted.
+    Unposted(Unposted),
+    /// Memory has started again from the tables' head, which counts as saved. Earlier postings need no save.
+    Restarted {
+        step: Step,
+        head: Box<Head>,
+    },
+    /// Rows that are no longer needed. Freeing them takes a while.
+    Evicted(Box<Tables>),
 }
-
-/// Counts this process's postings. A ledger's number would not do, since books go back while they look for their base.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Step(pub u64);
 
 /// What one ledger has done to the books.
 pub struct Posting {
@@ -103,17 +108,4 @@ pub struct Posting {
     pub head: Head,
     pub changes: Tables,
     pub posted: Posted,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct FetchId(pub(crate) u64);
-
-pub struct Fetch {
-    pub id: FetchId,
-    /// Load their wanted rows from the store, as of any save since this was given out.
-    pub tables: Tables,
-    /// Give each number the customers whose lockers in the folder have it, each with the hash of those details.
-    pub phones: Vec<(Text, Vec<(Text, Hash)>)>,
-    /// Set it from the folder's summary, as that is after the numbers have been read.
-    pub last_ending: Epoch,
 }

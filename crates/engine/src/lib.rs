@@ -1,46 +1,47 @@
-//! The one owner of a gateway's books in memory. It takes requests and ledgers in batches, and no order has a task, a lock or a
-//! query of its own.
+//! The one owner of a gateway's books in memory. It takes requests and ledgers in batches, and no order has a lock or a query of
+//! its own.
 //!
 //! ```text
-//! requests ─▶ fetch, fence ─▶ decide ─▶ one page, to the database and the folder ─▶ appends, offers
-//!                  ▲                                                                    │
-//! answers ◀────────┴── post ◀── promise ◀────────────── proved ledger ◀─────────────────┘
-//!                        └─▶ behind: the store, and SQL's tables
+//! requests ─▶ fetch, fence ─▶ decide ─▶ one turn, in the database ─▶ appends, offers
+//!                  ▲                                                     │
+//! answers ◀────────┴── post ◀── promise ◀───────── proved ledger ◀───────┘
+//!                        └─▶ behind: SQL's tables
 //! ```
 //!
 //! It is sans-I/O. A driver gives the [`Engine`] what has arrived, calls [`Engine::run`], and carries out each [`Output`]. So a
-//! seed repeats any run of the simulator in `tests/sim`, which is also the shortest example of a driver.
+//! seed repeats any run of the simulator in `tests/sim`.
 //!
-//! All that it asks of the database goes in an **exchange** of the private log, and one is under way at a time. An exchange may
-//! commit a turn's page. It also raises the **promise,** the last ledger from which any twin may have answered, and brings all
-//! that twins have written. Five rules follow from that:
+//! The ledger is the books' write-ahead log. Ledgers are posted in memory and saved behind, so all of memory may be lost at any
+//! time. Twins share the tables, and whichever is first saves a ledger.
 //!
-//! 1. Nothing of a turn leaves before its page is durable.
+//! Twins meet only in an **exchange** with the database, of which one is under way at a time. It may commit a **turn,** which has
+//! the new appends. It also raises the **promise,** the last ledger from which any twin may have answered, and brings all that
+//! twins have written. Four rules follow:
+//!
+//! 1. No append leaves before its turn is committed, and a turn commits only if it knew of the one before.
 //! 2. A ledger that concerns the firm is posted only once it is promised.
 //! 3. A request is looked at only in books that have the promise of an exchange which began after it came (its **fence**).
-//! 4. A database that may have lost commits may have lost a promise. So after that, and after a start, the books must also have
-//!    a ledger that closed since.
-//! 5. A ledger is saved only once the private log has its erasures, since the store will not post it again.
+//! 4. Fetched rows count only if the tables' head is one that memory has passed. Otherwise memory starts again from that head, and
+//!    nobody is answered until it is as far as it was.
 //!
-//! Only the ledger's conflict check keeps money safe. These rules keep details from being lost, and reads from going back.
+//! Only the ledger's conflict check keeps money safe. These rules keep twins from wasting appends, and reads from going back.
 //!
 //! | module | has |
 //! | --- | --- |
 //! | `interface`, `limits` | What goes in and comes out, and the bounds |
 //! | `engine`, `turns` | The order in which things are done, and one turn |
-//! | `memory`, `phones` | The rows that are in use, and fetching the rest |
-//! | `fence`, `freshness`, `queue`, `looks`, `answers` | A request on its way, from its arrival to its outcome |
-//! | `flights`, `blocks` | The appends and the blocks that twins share |
-//! | `ledgers`, `followups`, `exchanges` | Ledgers that wait, what posted ones owe the private log, and when to ask the database |
+//! | `memory`, `trail`, `fetches`, `phones` | The rows that are in use, and fetching the rest |
+//! | `fence`, `queue`, `looks`, `answers` | A request on its way, from its arrival to its outcome |
+//! | `exchanges`, `flights`, `blocks` | What is asked of the database, and the appends and blocks that twins share there |
+//! | `ledgers` | A ledger that waits to be posted |
 
 mod answers;
 mod blocks;
 mod engine;
 mod exchanges;
 mod fence;
+mod fetches;
 mod flights;
-mod followups;
-mod freshness;
 mod interface;
 mod ledgers;
 mod limits;
@@ -49,9 +50,14 @@ mod memory;
 mod outbox;
 mod phones;
 mod queue;
+mod trail;
 mod turns;
 
 pub use engine::Engine;
-pub use interface::{Ask, Fetch, FetchId, Look, Now, Outcome, Output, Posting, Step, Ticket};
-pub use ledgers::ReadLedger;
+pub use exchanges::{Call, Epoch, Reply, TurnName};
+pub use fetches::{Fetch, FetchId};
+pub use interface::{Asker, Look, Now, Outcome, Output, Posting, SentTransfer, Unanswered};
+pub use ledgers::{ReadLedger, Unposted};
 pub use limits::Limits;
+pub use phones::{Claim, Contacts};
+pub use trail::{Place, Step};

@@ -1,12 +1,31 @@
 //! Reads by key that have passed their fence. Those whose rows are in memory do not wait for the fetches of the rest.
 
-use crate::interface::{FetchId, Look};
+use trellis_books::Books;
+
+use crate::fetches::FetchId;
+use crate::interface::{Look, Unanswered};
 use crate::memory::Memory;
 use crate::outbox::Outbox;
+use crate::trail::Step;
 
 pub struct Looking {
     pub look: Box<dyn Look>,
+    /// Until when it waits for books that are behind.
     pub deadline_ms: u64,
+    /// The step at which it last had all its rows.
+    pub ran_at: Option<Step>,
+}
+
+impl Looking {
+    /// Runs it unless it has had all its rows at that `step`, and returns whether it has now.
+    pub fn has_run(&mut self, books: &mut Books, step: Step) -> bool {
+        if self.ran_at != Some(step) {
+            let misses = books.tables.misses();
+            self.look.run(books);
+            self.ran_at = (books.tables.misses() == misses).then_some(step);
+        }
+        self.ran_at.is_some()
+    }
 }
 
 #[derive(Default)]
@@ -16,36 +35,30 @@ pub struct Looks {
 }
 
 impl Looks {
-    pub fn extend(&mut self, looks: Vec<Looking>) {
-        self.due.extend(looks);
-    }
-
-    pub fn run(&mut self, memory: &mut Memory, out: &mut Outbox) {
+    pub fn run(&mut self, mut passed: Vec<Looking>, memory: &mut Memory, out: &mut Outbox) {
+        passed.append(&mut self.due);
         let fetched = (self.fetching).extract_if(.., |(id, _)| !memory.is_fetching(Some(*id)));
-        let mut rest = std::mem::take(&mut self.due);
-        rest.extend(fetched.flat_map(|(_, looks)| looks));
-        if rest.is_empty() {
+        passed.extend(fetched.flat_map(|(_, looks)| looks));
+        if passed.is_empty() {
             return;
         }
-        let mut done = Vec::new();
-        let attempt = memory.attempt(out, |books| {
-            done.extend(rest.extract_if(.., |it| {
-                let misses = books.tables.misses();
-                it.look.run(books);
-                books.tables.misses() == misses
-            }));
+        let step = memory.posted();
+        let attempt = memory.attempt(|books| {
+            let done = passed.extract_if(.., |it| it.has_run(books, step));
+            done.for_each(|it| out.end_look(it.look, Ok(())));
             Ok(())
         });
-        (done.into_iter()).for_each(|it| out.end_look(it.look, true));
-        self.fetching.extend(attempt.err().map(|id| (id, rest)));
+        self.fetching.extend(attempt.err().map(|id| (id, passed)));
     }
 
-    pub fn sweep(&mut self, now_ms: u64, out: &mut Outbox) {
-        (self.fetching.iter_mut()).for_each(|(_, looks)| sweep_looks(looks, now_ms, out));
+    /// Ends those whose deadline is no later than that.
+    pub fn end(&mut self, by_ms: u64, why: Unanswered, out: &mut Outbox) {
+        (self.due).extend(self.fetching.drain(..).flat_map(|(_, looks)| looks));
+        end_looks(&mut self.due, by_ms, why, out);
     }
 }
 
-pub fn sweep_looks(looks: &mut Vec<Looking>, now_ms: u64, out: &mut Outbox) {
-    let late = looks.extract_if(.., |it| it.deadline_ms <= now_ms);
-    late.for_each(|it| out.end_look(it.look, false));
+pub fn end_looks(looks: &mut Vec<Looking>, by_ms: u64, why: Unanswered, out: &mut Outbox) {
+    let late = looks.extract_if(.., |it| it.deadline_ms <= by_ms);
+    late.for_each(|it| out.end_look(it.look, Err(why)));
 }

@@ -1,60 +1,53 @@
 //! The rows that are in use, as the last posted ledger has left them (a write-behind cache).
 //!
-//! **Memory has every row that has changed since the save that was the store's last when the oldest open fetch began.** So
-//! whichever save a fetch reads, it has the right value for each row that memory lacks.
+//! **Memory has every row that has changed since the first head of its trail.** So tables at any head of the trail have the right
+//! value for each row that memory lacks, whichever gateway saved them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use trellis_books::rows::Head;
 use trellis_books::{Books, Extract, RowsNeeded, Stop, Table, post};
-use trellis_pages::{Claim, Epoch};
 
-use crate::interface::{Fetch, FetchId, Output, Posting, Step};
-use crate::limits::Limits;
+use crate::fetches::{Awaited, Began, Fetch, FetchId, Fetches};
+use crate::interface::{Output, Posting};
+use crate::limits::{GENERATION_LEDGERS, Limits};
 use crate::outbox::Outbox;
 use crate::phones::Phones;
+use crate::trail::{Step, Trail};
 
 pub struct Memory {
     books: Books,
     pub phones: Phones,
-    /// Some customer may have a number that the folder does not know.
-    lacks_contacts: bool,
-    posted: Step,
+    pub fetches: Fetches,
+    trail: Trail,
     saved: Step,
     /// The rows that are to go next last changed by then.
     aged: Step,
-    /// How many rows each posting has that the store lacks, and their sum.
-    unsaved: VecDeque<usize>,
-    unsaved_rows: usize,
-    fetches: BTreeMap<FetchId, Fetching>,
-    next_fetch: u64,
-    /// A twin that is ahead has destroyed the keys of replaced contacts, so their numbers would seem to be nobody's in these books.
-    early: Vec<Fetch>,
+    /// The size of each posting that the tables lack.
+    unsaved: VecDeque<Size>,
+    lag: Size,
+    now_ms: u64,
     limits: Limits,
 }
 
-struct Fetching {
-    saved: Step,
-    era: u64,
+#[derive(Clone, Copy, Default)]
+struct Size {
+    rows: usize,
+    deals: usize,
 }
 
-/// The fetch that something waits for, if any.
-pub type Awaited = Option<FetchId>;
-
 impl Memory {
-    pub fn new(head: Head, limits: Limits) -> Memory {
+    pub fn new(step: Step, head: Head, limits: Limits) -> Memory {
         Memory {
+            trail: Trail::new(step, &head),
             books: Books::partial(head),
-            phones: Phones::new(limits.phones),
-            lacks_contacts: true,
-            posted: Step(0),
-            saved: Step(0),
-            aged: Step(0),
+            phones: Phones::default(),
+            fetches: Fetches::default(),
+            saved: step,
+            aged: step,
             unsaved: VecDeque::new(),
-            unsaved_rows: 0,
-            fetches: BTreeMap::new(),
-            next_fetch: 0,
-            early: Vec::new(),
+            lag: Size::default(),
+            now_ms: 0,
             limits,
         }
     }
@@ -64,95 +57,106 @@ impl Memory {
     }
 
     pub fn posted(&self) -> Step {
-        self.posted
+        self.trail.last()
     }
 
-    pub fn has_room(&self) -> bool {
-        self.unsaved_rows < self.limits.unsaved_rows
+    pub fn saved(&self) -> Step {
+        self.saved
+    }
+
+    pub fn may_post(&self) -> bool {
+        self.lag.rows < self.limits.unsaved_rows
+            && (self.unsaved.len() as u64) < 4 * GENERATION_LEDGERS
+    }
+
+    pub fn may_decide(&self) -> bool {
+        self.lag.deals < self.limits.unsaved_deals
     }
 
     pub fn is_fetching(&self, awaited: Awaited) -> bool {
-        awaited.is_some_and(|it| self.fetches.contains_key(&it))
+        awaited.is_some_and(|it| self.fetches.has(it))
     }
 
-    /// Gives what `rules` found, or else begins a fetch of the rows that they lacked.
+    pub fn begin_run(&mut self, now_ms: u64) {
+        (self.now_ms, self.books.tables.phones) = (now_ms, Table::default());
+        let fetching = self.fetches.oldest().map_or(self.posted(), |it| it.posted);
+        self.phones.sweep(fetching, now_ms);
+    }
+
+    /// Gives what `rules` found, or else the fetch of the rows that they lacked.
     pub fn attempt<T>(
         &mut self,
-        out: &mut Outbox,
         mut rules: impl FnMut(&mut Books) -> Result<T, RowsNeeded>,
     ) -> Result<T, FetchId> {
         loop {
             if let (Ok(found), Ok(())) = (rules(&mut self.books), self.books.check_loaded()) {
                 return Ok(found);
             }
-            if !(self.phones).fill(&mut self.books.tables.phones, self.lacks_contacts) {
-                return Err(self.fetch(out));
+            if !(self.phones).fill(&mut self.books.tables.phones, self.now_ms) {
+                return Err(self.fetches.want(&mut self.books.tables));
             }
         }
     }
 
     /// The same, for rules that only read rows which will be needed.
-    pub fn foresee(&mut self, out: &mut Outbox, read: impl FnOnce(&mut Books)) -> Awaited {
+    pub fn foresee(&mut self, read: impl FnOnce(&mut Books)) -> Awaited {
         read(&mut self.books);
-        (self.phones).fill(&mut self.books.tables.phones, self.lacks_contacts);
-        self.books.check_loaded().err().map(|_| self.fetch(out))
+        (self.phones).fill(&mut self.books.tables.phones, self.now_ms);
+        let lacks_any = self.books.check_loaded().is_err();
+        lacks_any.then(|| self.fetches.want(&mut self.books.tables))
     }
 
-    fn fetch(&mut self, out: &mut Outbox) -> FetchId {
-        let (id, mut tables) = (FetchId(self.next_fetch), self.books.tables.take_wanted());
-        self.next_fetch += 1;
-        let (saved, era) = (self.saved, self.phones.era());
-        self.fetches.insert(id, Fetching { saved, era });
-        let numbers = std::mem::take(&mut tables.phones);
-        out.push(Output::Fetch(Box::new(Fetch {
-            id,
-            tables,
-            phones: Vec::from_iter(numbers.wanted().map(|it| (it.clone(), Vec::new()))),
-            last_ending: Epoch::default(),
-        })));
-        id
+    pub fn begin_fetch(&mut self) -> Option<Fetch> {
+        let (saved, posted) = (self.saved, self.posted());
+        self.fetches.begin(Began { saved, posted }, self.now_ms)
     }
 
-    pub fn take_rows(&mut self, fetch: Fetch) {
-        if !fetch.phones.is_empty() && fetch.last_ending > Epoch::of(self.head()) {
-            self.early.push(fetch);
-        } else if let Some(Fetching { era, .. }) = self.fetches.remove(&fetch.id) {
+    /// A head of the `fetch` from which memory must start again, since that is ahead, has gone back or is on another chain.
+    pub fn strange_head<'a>(&self, fetch: &'a Fetch, began: Began) -> Option<&'a Head> {
+        let is_strange = |it: &&Head| self.trail.step_of(it, began.saved).is_none();
+        (fetch.heads.iter().filter(is_strange)).max_by_key(|it| it.last.sequence)
+    }
+
+    /// The same for one read, which began after the step `saved`. It may just have been slow, if that is not in the trail.
+    pub fn is_strange(&self, head: &Head, saved: Step) -> bool {
+        saved >= self.trail.first() && self.trail.step_of(head, saved).is_none()
+    }
+
+    /// They are dropped unless they go with the rows in memory.
+    pub fn absorb(&mut self, mut fetch: Fetch, now_ms: u64) {
+        let steps = fetch.heads.iter().map(|it| self.trail.step_of(it, 0));
+        // `None` is the least.
+        if let Some(Some(read)) = steps.min() {
+            let phones = std::mem::take(&mut fetch.tables.phones);
+            self.phones.take_fetched(&phones, read, now_ms);
             self.books.tables.absorb(fetch.tables);
-            self.phones.take_fetched(era, fetch.phones);
         }
     }
 
-    pub fn take_claims(&mut self, claims: Vec<Claim>, are_all: bool) {
-        if !are_all {
-            self.phones.forget();
-        }
-        if !are_all || !claims.is_empty() {
-            self.books.tables.phones = Table::default();
-        }
-        self.phones.take_claims(claims);
+    /// Forgets all rows. The ledgers after `head` will be posted again.
+    pub fn start_from(&mut self, head: Head, out: &mut Outbox) {
+        let step = self.posted() + 1;
+        let mut old = std::mem::replace(self, Memory::new(step, head.clone(), self.limits));
+        old.fetches.give_up();
+        (self.fetches, self.now_ms) = (old.fetches, old.now_ms);
+        let head = head.into();
+        out.push(Output::Restarted { step, head });
+        out.push(Output::Evicted(old.books.tables.into()));
     }
 
-    pub fn note_lacking_contacts(&mut self, lacks_any: bool) {
-        if std::mem::replace(&mut self.lacks_contacts, lacks_any) != lacks_any {
-            self.books.tables.phones = Table::default();
-        }
-    }
-
-    pub fn post(
-        &mut self,
-        ledger: &Extract,
-        out: &mut Outbox,
-    ) -> Result<Result<Posting, Stop>, FetchId> {
-        let posted = self.attempt(out, |books| post(books, std::slice::from_ref(ledger)))?;
+    pub fn post(&mut self, ledger: &Extract) -> Result<Result<Posting, Stop>, FetchId> {
+        let posted = self.attempt(|books| post(books, std::slice::from_ref(ledger)))?;
         Ok(posted.map(|posted| {
             let changes = self.books.tables.take_changes();
-            let rows = 1 + changes.changed_rows() + posted.entries.len();
-            self.posted.0 += 1;
-            self.unsaved.push_back(rows);
-            self.unsaved_rows += rows;
-            (std::mem::take(&mut self.early).into_iter()).for_each(|it| self.take_rows(it));
+            let size = Size {
+                rows: changes.changed_rows() + posted.entries.len(),
+                deals: changes.answers.changed_rows() + changes.received.changed_rows(),
+            };
+            self.unsaved.push_back(size);
+            self.lag.rows += size.rows;
+            self.lag.deals += size.deals;
             Posting {
-                step: self.posted,
+                step: self.trail.push(&self.books.head),
                 head: self.head().clone(),
                 changes,
                 posted,
@@ -160,23 +164,25 @@ impl Memory {
         }))
     }
 
-    pub fn note_saved(&mut self, step: Step) {
-        let saved = self.unsaved.drain(..(step.0 - self.saved.0) as usize);
-        self.unsaved_rows -= saved.sum::<usize>();
-        self.saved = step;
-        self.evict();
+    pub fn note_saved(&mut self, step: Step, out: &mut Outbox) {
+        for size in (self.unsaved).drain(..step.saturating_sub(self.saved) as usize) {
+            self.lag.rows -= size.rows;
+            self.lag.deals -= size.deals;
+        }
+        self.saved = self.saved.max(step);
+        self.phones.note_save();
+        self.evict(out);
     }
 
     /// Only a save calls this, so a request that lacks rows gets them before they can go again.
-    fn evict(&mut self) {
-        let oldest = self.fetches.values().next();
-        let readable = oldest.map_or(self.saved, |it| it.saved);
-        if self.books.tables.used_rows() >= self.limits.generation_rows && readable >= self.aged {
-            self.aged = self.posted;
-            self.books.tables.age();
-        }
-        if self.phones.is_full() {
-            self.phones.forget();
+    fn evict(&mut self, out: &mut Outbox) {
+        let readable = self.fetches.oldest().map_or(self.saved, |it| it.saved);
+        let is_full = self.books.tables.used_rows() >= self.limits.generation_rows
+            || self.posted() - self.aged >= GENERATION_LEDGERS;
+        if is_full && readable >= self.aged {
+            self.trail.forget_before(self.aged);
+            self.aged = self.posted();
+            out.push(Output::Evicted(self.books.tables.age().into()));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What a run gives its driver, and how many requests still wait for that.
 
-use crate::interface::{Look, Outcome, Output, Ticket};
+use crate::interface::{Asker, Look, Outcome, Output, Unanswered};
 
 #[derive(Default)]
 pub struct Outbox {
@@ -19,14 +19,21 @@ impl Outbox {
         self.waiting
     }
 
-    pub fn end(&mut self, ticket: Ticket, outcome: Outcome) {
+    pub fn end(&mut self, asker: Box<dyn Asker>, outcome: Result<Outcome, Unanswered>) {
         self.waiting -= 1;
-        self.push(Output::Outcome(ticket, outcome));
+        self.push(Output::Outcome(asker, outcome.into()));
     }
 
-    pub fn end_look(&mut self, look: Box<dyn Look>, is_sound: bool) {
+    pub fn end_look(&mut self, look: Box<dyn Look>, read: Result<(), Unanswered>) {
         self.waiting -= 1;
-        look.end(is_sound);
+        self.push(Output::Looked(look, read));
+    }
+
+    /// For `retain`. One that has gone counts as ended, and must be dropped.
+    pub fn keeps(&mut self, asker: &dyn Asker) -> bool {
+        let is_waiting = asker.is_waiting();
+        self.waiting -= usize::from(!is_waiting);
+        is_waiting
     }
 
     pub fn push(&mut self, output: Output) {
@@ -35,32 +42,5 @@ impl Outbox {
 
     pub fn take(&mut self) -> Vec<Output> {
         std::mem::take(&mut self.outputs)
-    }
-}
-
-/// Whoever waits for an outcome.
-#[derive(Clone, Copy)]
-pub struct Asker {
-    pub ticket: Ticket,
-    pub deadline_ms: u64,
-    pub has_left: bool,
-}
-
-impl Asker {
-    pub fn new(ticket: Ticket, deadline_ms: u64) -> Asker {
-        Asker {
-            ticket,
-            deadline_ms,
-            has_left: false,
-        }
-    }
-
-    /// Ends it if its deadline has passed. Returns whether it still waits.
-    pub fn waits_on(&self, now_ms: u64, out: &mut Outbox) -> bool {
-        let (waits, has_left) = (now_ms < self.deadline_ms, self.has_left);
-        if !waits {
-            out.end(self.ticket, Outcome::Undecided { has_left });
-        }
-        waits
     }
 }

@@ -1,28 +1,48 @@
-//! Who has which phone number. No ledger says that, so it comes from the private log.
+//! Who has which phone number. No ledger says that, so it comes from the personal details in the database.
 //!
 //! A claim counts only while its customer's profile has the claim's hash. So claims are never taken back here, and those from a
-//! fetch and from newer pages can be joined in any order.
+//! fetch and from later ledgers can be joined in any order.
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use trellis_books::rows::Phone;
 use trellis_books::{Table, Text};
 use trellis_ledger::Hash;
-use trellis_pages::Claim;
 
+use crate::limits::{DOUBTFUL_PHONE_MS, PHONE_MS};
+use crate::trail::Step;
+
+/// What the database has of the details that a ledger gives to profiles.
+#[derive(Clone, Default)]
+pub struct Contacts {
+    pub claims: Vec<Claim>,
+    /// So some customer may have a number that nobody knows.
+    pub lacks_any: bool,
+}
+
+#[derive(Clone)]
+pub struct Claim {
+    pub number: Text,
+    pub customer: Text,
+    pub details: Hash,
+}
+
+#[derive(Default)]
 pub struct Phones {
     numbers: HashMap<Text, Claims>,
-    /// The contacts whose keys have come lately.
-    contacts: HashSet<Hash>,
-    /// It rises when all is forgotten. A fetch from before may lack a claim that came meanwhile.
-    era: u64,
-    most: usize,
+    /// The last posting whose contacts were lacking. The tables learn of that only when it is saved.
+    lacking: Step,
+    has_doubts: bool,
+    swept_ms: u64,
 }
 
 #[derive(Default)]
 struct Claims {
     list: Vec<(Text, Hash)>,
-    /// The folder has been asked.
-    is_whole: bool,
+    /// Until then the list has all that the database does.
+    whole_until_ms: u64,
+    some_are_lost: bool,
+    /// The last posting that added to it.
+    claimed: Step,
 }
 
 impl Claims {
@@ -34,61 +54,61 @@ impl Claims {
 }
 
 impl Phones {
-    pub fn new(most: usize) -> Phones {
-        Phones {
-            numbers: HashMap::new(),
-            contacts: HashSet::new(),
-            era: 0,
-            most,
+    pub fn note_posting(&mut self, step: Step, contacts: Contacts) {
+        for claim in contacts.claims {
+            let claims = self.numbers.entry(claim.number).or_default();
+            claims.add((claim.customer, claim.details));
+            claims.claimed = step;
+        }
+        if contacts.lacks_any {
+            self.lacking = step;
+            self.expire();
         }
     }
 
-    pub fn era(&self) -> u64 {
-        self.era
-    }
-
-    /// If not, the folder may or may not have it.
-    pub fn has_contact(&self, details: &Hash) -> bool {
-        self.contacts.contains(details)
-    }
-
-    pub fn take_claims(&mut self, claims: Vec<Claim>) {
-        for claim in claims {
-            self.contacts.insert(claim.details);
-            if let Some(number) = claim.phone {
-                let claims = self.numbers.entry(number).or_default();
-                claims.add((claim.customer, claim.details));
-            }
+    /// A save may have put lost details back.
+    pub fn note_save(&mut self) {
+        if self.has_doubts {
+            self.expire();
         }
     }
 
-    pub fn take_fetched(&mut self, era: u64, found: Vec<(Text, Vec<(Text, Hash)>)>) {
-        for (number, list) in found.into_iter().filter(|_| era == self.era) {
-            let claims = self.numbers.entry(number).or_default();
-            list.into_iter().for_each(|it| claims.add(it));
-            claims.is_whole = true;
+    fn expire(&mut self) {
+        (self.numbers.values_mut()).for_each(|it| it.whole_until_ms = 0);
+        self.has_doubts = false;
+    }
+
+    /// The tables were at the step `read`, or later.
+    pub fn take_fetched(&mut self, found: &Table<Phone>, read: Step, now_ms: u64) {
+        for row in found.rows() {
+            let claims = self.numbers.entry(row.number.clone()).or_default();
+            row.claims.iter().for_each(|it| claims.add(it.clone()));
+            claims.some_are_lost = row.some_are_lost || read < self.lacking;
+            claims.whole_until_ms = match claims.some_are_lost {
+                true => now_ms + DOUBTFUL_PHONE_MS,
+                false => now_ms + PHONE_MS,
+            };
+            self.has_doubts |= claims.some_are_lost;
         }
     }
 
     /// Loads those of the wanted numbers that it knows. Returns whether there were any.
-    pub fn fill(&self, table: &mut Table<Phone>, some_are_lost: bool) -> bool {
+    pub fn fill(&self, table: &mut Table<Phone>, now_ms: u64) -> bool {
         table.load_some(|number| {
-            let claims = self.numbers.get(number).filter(|it| it.is_whole)?;
+            let claims = (self.numbers.get(number)).filter(|it| now_ms < it.whole_until_ms)?;
             Some(Phone {
                 number: number.clone(),
                 claims: claims.list.clone(),
-                some_are_lost,
+                some_are_lost: claims.some_are_lost,
             })
         })
     }
 
-    pub fn is_full(&self) -> bool {
-        self.numbers.len().max(self.contacts.len()) > self.most
-    }
-
-    pub fn forget(&mut self) {
-        self.numbers.clear();
-        self.contacts.clear();
-        self.era += 1;
+    /// An open fetch may lack the claims of postings after `fetching`, so those stay.
+    pub fn sweep(&mut self, fetching: Step, now_ms: u64) {
+        if now_ms >= self.swept_ms + PHONE_MS {
+            (self.numbers).retain(|_, it| now_ms < it.whole_until_ms || it.claimed > fetching);
+            self.swept_ms = now_ms;
+        }
     }
 }

@@ -1,38 +1,31 @@
 //! The requests that wait to be decided, and in which order they are.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use trellis_books::{Asked, Request, Writer};
-use trellis_pages::Item;
 
-use crate::outbox::{Asker, Outbox};
+use crate::interface::{Asker, Unanswered};
+use crate::outbox::Outbox;
 
 pub struct Job {
     pub asked: Asked,
-    pub errand: Errand,
-}
-
-/// All of a job but its request, which the writer takes in a list of its own.
-pub struct Errand {
-    /// `None` for the engine's own request, by which it learns that its books are not behind.
-    pub asker: Option<Asker>,
-    /// Until a page has them.
-    pub items: Option<Arc<[Item]>>,
+    pub asker: Box<dyn Asker>,
+    /// When it last became due.
+    pub due_ms: u64,
 }
 
 impl Job {
-    pub fn waits_on(&self, now_ms: u64, out: &mut Outbox) -> bool {
-        (self.errand.asker).is_none_or(|it| it.waits_on(now_ms, out))
-    }
-
-    /// A partner's order, or a partner's money, waits for these.
+    /// A partner's order, or a partner's money, waits for these. A block must also go ahead of all else.
     fn is_urgent(&self) -> bool {
-        matches!(
-            self.asked.request,
-            Request::Authorize { .. } | Request::Cancel(_)
-        )
+        let request = &self.asked.request;
+        matches!(request, Request::Authorize { .. } | Request::Cancel(_)) || request.is_block()
     }
+}
+
+/// Blocks go on waiting, since they stay owed.
+pub fn turn_away(jobs: &mut Vec<Job>, why: Unanswered, out: &mut Outbox) {
+    let rest = jobs.extract_if(.., |it| !it.asked.request.is_block());
+    rest.for_each(|it| out.end(it.asker, Err(why)));
 }
 
 #[derive(Default)]
@@ -50,8 +43,18 @@ impl Queue {
         self.urgent.len() + self.due.len()
     }
 
-    pub fn push(&mut self, job: Job) {
-        self.line_of(&job).push_back(job);
+    pub fn has_urgent(&self) -> bool {
+        !self.urgent.is_empty()
+    }
+
+    /// Since when the first has been due.
+    pub fn due_since_ms(&self) -> Option<u64> {
+        let first = self.urgent.front().into_iter().chain(self.due.front());
+        first.map(|it| it.due_ms).min()
+    }
+
+    pub fn push(&mut self, job: Job, due_ms: u64) {
+        self.line_of(&job).push_back(Job { due_ms, ..job });
     }
 
     /// They keep their order, ahead of those that came later.
@@ -59,6 +62,12 @@ impl Queue {
         for job in jobs.into_iter().rev() {
             self.line_of(&job).push_front(job);
         }
+    }
+
+    /// The same, for those that have waited for something else since they were last due.
+    pub fn decide_again(&mut self, mut jobs: Vec<Job>, now_ms: u64) {
+        jobs.iter_mut().for_each(|it| it.due_ms = now_ms);
+        self.put_back(jobs);
     }
 
     fn line_of(&mut self, job: &Job) -> &mut VecDeque<Job> {
@@ -69,31 +78,51 @@ impl Queue {
     }
 
     /// The parked ones go behind the rest, or those of one busy payer could fill every turn.
-    pub fn wake(&mut self, writer: &Writer) {
+    pub fn wake(&mut self, writer: &Writer, now_ms: u64) {
         let is_witnessed = |it: &mut Job| !writer.awaits_witness(it.asked.grounds.came);
         let mut woken = std::mem::take(&mut self.parked);
         woken.extend(self.behind.extract_if(.., is_witnessed));
-        woken.into_iter().for_each(|it| self.push(it));
+        woken.into_iter().for_each(|it| self.push(it, now_ms));
     }
 
     /// Takes those of the first `most` that may share an append. The receipt of a payment within the firm holds its whole append,
     /// so that must have no step, which would show another customer's payment.
-    pub fn take_group(&mut self, most: usize) -> Vec<Job> {
+    pub fn take_group(&mut self, most: usize, out: &mut Outbox) -> Vec<Job> {
         let (mut first, urgent) = (None, most.min(self.urgent.len()));
         let others = (most - urgent).min(self.due.len());
         let fits = |job: &Job| {
             (job.asked.request.is_public()).is_none_or(|it| it == *first.get_or_insert(it))
         };
         let jobs = self.urgent.drain(..urgent).chain(self.due.drain(..others));
-        let (group, rest) = jobs.partition(fits);
+        let (group, rest) = jobs.filter(|it| out.keeps(&*it.asker)).partition(fits);
         self.put_back(rest);
         group
     }
 
-    pub fn sweep(&mut self, now_ms: u64, out: &mut Outbox) {
-        self.urgent.retain(|it| it.waits_on(now_ms, out));
-        self.due.retain(|it| it.waits_on(now_ms, out));
-        self.parked.retain(|it| it.waits_on(now_ms, out));
-        self.behind.retain(|it| it.waits_on(now_ms, out));
+    pub fn take_blocks(&mut self) -> Vec<Job> {
+        let (blocks, rest): (Vec<_>, Vec<_>) =
+            (self.urgent.drain(..)).partition(|it| it.asked.request.is_block());
+        self.urgent = rest.into();
+        blocks
+    }
+
+    pub fn take_due_but_blocks(&mut self) -> Vec<Job> {
+        let blocks = self.take_blocks();
+        let rest = self.urgent.drain(..).chain(self.due.drain(..)).collect();
+        self.urgent = blocks.into();
+        rest
+    }
+
+    pub fn turn_away(&mut self, why: Unanswered, out: &mut Outbox) {
+        turn_away(&mut self.take_due_but_blocks(), why, out);
+        turn_away(&mut self.parked, why, out);
+        turn_away(&mut self.behind, why, out);
+    }
+
+    pub fn sweep(&mut self, out: &mut Outbox) {
+        self.urgent.retain(|it| out.keeps(&*it.asker));
+        self.due.retain(|it| out.keeps(&*it.asker));
+        self.parked.retain(|it| out.keeps(&*it.asker));
+        self.behind.retain(|it| out.keeps(&*it.asker));
     }
 }

@@ -1,17 +1,15 @@
-//! A turn: deciding the requests that are due, and gathering what their page must hold.
-
-use std::sync::Arc;
+//! A turn: deciding the requests that are due.
 
 use trellis_books::{Asked, Decision, Writer};
-use trellis_pages::{Item, Turn};
 
-use crate::answers::Ended;
+use crate::answers::{Ended, IfUnanswered};
+use crate::fetches::Awaited;
 use crate::flights::Flights;
-use crate::interface::{Now, Outcome};
+use crate::interface::Now;
 use crate::limits::{BUSY_GAP_MS, BUSY_REQUESTS, GROUPS_IN_A_TURN, QUIET_GAP_MS};
-use crate::memory::{Awaited, Memory};
-use crate::outbox::{Asker, Outbox};
-use crate::queue::{Errand, Job, Queue};
+use crate::memory::Memory;
+use crate::outbox::Outbox;
+use crate::queue::{Job, Queue};
 
 /// All that it takes to turn requests into appends.
 pub struct Deciding {
@@ -20,16 +18,16 @@ pub struct Deciding {
     pub flights: Flights,
     group: usize,
     rows: Awaited,
-    /// When the last turn that has appends began, unless it lost.
+    /// When the last turn began, unless it lost or left some requests to the next.
     last_ms: Option<u64>,
 }
 
 impl Deciding {
-    pub fn new(writer: Writer, flights: Flights, group: usize) -> Deciding {
+    pub fn new(writer: Writer, group: usize) -> Deciding {
         Deciding {
             writer,
             queue: Queue::default(),
-            flights,
+            flights: Flights::default(),
             group,
             rows: None,
             last_ms: None,
@@ -42,9 +40,10 @@ impl Deciding {
             _ if memory.is_fetching(self.rows) => return None,
             _ if blocks_are_due => 0,
             0 => return None,
+            _ if !memory.may_decide() => return None,
             _ if !self.flights.has_own() => 0,
             due if due >= self.group => 0,
-            due if due >= BUSY_REQUESTS => BUSY_GAP_MS,
+            due if due >= BUSY_REQUESTS || self.queue.has_urgent() => BUSY_GAP_MS,
             _ => QUIET_GAP_MS,
         };
         Some(self.last_ms.map_or(0, |it| it + gap))
@@ -54,41 +53,58 @@ impl Deciding {
     pub fn decide(
         &mut self,
         now: Now,
-        turn: &mut Turn,
         memory: &mut Memory,
         ended: &mut Vec<Ended>,
         out: &mut Outbox,
     ) -> bool {
-        self.writer.anchor(turn.name());
-        (self.writer.clock_ms, self.writer.entropy) = (now.clock_ms, now.public_entropy());
+        (self.writer.clock_ms, self.writer.entropy) = (now.clock_ms, now.entropy);
         for count in 0..GROUPS_IN_A_TURN {
-            let group = self.queue.take_group(self.group).into_iter();
-            let (requests, errands): (Vec<Asked>, Vec<Errand>) =
-                group.map(|it| (it.asked, it.errand)).unzip();
-            self.rows = memory.foresee(out, |books| {
-                (requests.iter()).for_each(|it| it.request.foresee_phones(&mut books.tables));
-            });
-            let written = match self.rows {
-                Some(fetch) => Err(fetch),
-                None => memory.attempt(out, |books| self.writer.decide(books, &requests)),
+            let group = match memory.may_decide() {
+                true => self.queue.take_group(self.group, out),
+                false => self.queue.take_blocks(),
             };
-            self.rows = written.as_ref().err().copied();
-            let jobs =
-                (requests.into_iter().zip(errands)).map(|(asked, errand)| Job { asked, errand });
-            let Ok(written) = written else {
-                self.queue.put_back(jobs.collect());
+            if !self.decide_group(group, memory, ended) {
                 return count > 0;
-            };
-            let recorded = self.sort(jobs.zip(written.decisions), written.fitted, ended);
-            if let Some(flight) = written.flight {
-                (turn.items).extend(recorded.iter().filter_map(|it| it.errand.items.clone()));
-                turn.flights.push(flight.clone());
-                self.flights.add_own(flight, recorded, now.ms);
-                self.last_ms = Some(now.ms);
-            }
-            if self.queue.due() == 0 {
+            } else if self.queue.due() == 0 || !memory.may_decide() {
                 break;
             }
+        }
+        if !self.flights.turn().is_empty() {
+            self.last_ms = (self.queue.due() == 0).then_some(now.ms);
+        }
+        true
+    }
+
+    fn decide_group(
+        &mut self,
+        group: Vec<Job>,
+        memory: &mut Memory,
+        ended: &mut Vec<Ended>,
+    ) -> bool {
+        let parts = group
+            .into_iter()
+            .map(|it| (it.asked, (it.asker, it.due_ms)));
+        let (requests, rest): (Vec<Asked>, Vec<_>) = parts.unzip();
+        self.rows = memory.foresee(|books| {
+            (requests.iter()).for_each(|it| it.request.foresee_phones(&mut books.tables));
+        });
+        let written = match self.rows {
+            Some(fetch) => Err(fetch),
+            None => memory.attempt(|books| self.writer.decide(books, &requests)),
+        };
+        self.rows = written.as_ref().err().copied();
+        let jobs = (requests.into_iter().zip(rest)).map(|(asked, (asker, due_ms))| Job {
+            asked,
+            asker,
+            due_ms,
+        });
+        let Ok(written) = written else {
+            self.queue.put_back(jobs.collect());
+            return false;
+        };
+        let recorded = self.sort(jobs.zip(written.decisions), written.fitted, ended);
+        if let Some(flight) = written.flight {
+            self.flights.add_own(flight, written.bindings, recorded);
         }
         true
     }
@@ -101,22 +117,16 @@ impl Deciding {
         ended: &mut Vec<Ended>,
     ) -> Vec<Job> {
         let (mut recorded, mut left_over) = (Vec::new(), Vec::new());
-        for (place, (mut job, decision)) in decided.enumerate() {
+        for (place, (job, decision)) in decided.enumerate() {
             match decision {
-                Decision::Recorded => {
-                    job.errand
-                        .asker
-                        .iter_mut()
-                        .for_each(|it| it.has_left = true);
-                    recorded.push(job);
-                }
+                Decision::Recorded => recorded.push(job),
                 Decision::Wait if place < fitted => self.queue.parked.push(job),
                 Decision::Wait => left_over.push(job),
                 Decision::Behind => self.queue.behind.push(job),
                 decision => ended.push(Ended {
                     job,
                     decision,
-                    may_be_void: false,
+                    if_unanswered: IfUnanswered::GiveDecision,
                 }),
             }
         }
@@ -124,47 +134,12 @@ impl Deciding {
         recorded
     }
 
-    /// Its requests are decided again, without waiting for the pace.
-    pub fn lose_turn(&mut self) {
+    /// Its requests are decided again, without waiting for the pace. Returns whether there was a turn.
+    pub fn lose_turn(&mut self) -> bool {
+        let had_turn = !self.flights.turn().is_empty();
         let jobs = self.flights.abandon(&mut self.writer);
         self.queue.put_back(jobs);
-        self.last_ms = None;
-    }
-}
-
-/// Items that go with no record, such as the audit entry of a read.
-#[derive(Default)]
-pub struct Keeps {
-    waiting: Vec<(Asker, Arc<[Item]>)>,
-    in_turn: Vec<(Asker, Arc<[Item]>)>,
-}
-
-impl Keeps {
-    pub fn add(&mut self, asker: Asker, items: Arc<[Item]>) {
-        self.waiting.push((asker, items));
-    }
-
-    pub fn needs_turn(&self) -> bool {
-        !self.waiting.is_empty()
-    }
-
-    pub fn write(&mut self, turn: &mut Turn) {
-        self.in_turn = std::mem::take(&mut self.waiting);
-        for (asker, items) in &mut self.in_turn {
-            asker.has_left = true;
-            turn.items.push(items.clone());
-        }
-    }
-
-    pub fn end_turn(&mut self, is_committed: bool, out: &mut Outbox) {
-        match is_committed {
-            true => (self.in_turn.drain(..)).for_each(|(it, _)| out.end(it.ticket, Outcome::Kept)),
-            false => self.waiting.append(&mut self.in_turn),
-        }
-    }
-
-    pub fn sweep(&mut self, now_ms: u64, out: &mut Outbox) {
-        self.waiting.retain(|(it, _)| it.waits_on(now_ms, out));
-        self.in_turn.retain(|(it, _)| it.waits_on(now_ms, out));
+        self.last_ms.take_if(|_| had_turn);
+        had_turn
     }
 }

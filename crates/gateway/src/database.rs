@@ -1,5 +1,6 @@
 //! One way to run SQL on PostgreSQL and on SQLite: the pools, and how each kind of [`Session`] begins.
 
+mod at_once;
 mod cell;
 mod columns;
 mod error;
@@ -60,11 +61,13 @@ const SQLITE_GREETING: &str = "PRAGMA synchronous = FULL; PRAGMA secure_delete =
 /// with the blocks that wait for a ledger. It may be deleted while none does.
 const SQLITE_FLIGHTS_GREETING: &str =
     "PRAGMA synchronous = NORMAL; PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY;
-    CREATE TABLE IF NOT EXISTS flights (id TEXT PRIMARY KEY, ended INTEGER, body TEXT NOT NULL);
+    DROP TABLE IF EXISTS flights; DROP TABLE IF EXISTS turn;
+    CREATE TABLE IF NOT EXISTS appends_in_flight (id TEXT PRIMARY KEY, turn INTEGER NOT NULL, token INTEGER NOT NULL, body TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS owed_blocks (id TEXT PRIMARY KEY, body TEXT);
     CREATE INDEX IF NOT EXISTS owed_blocks_unposted ON owed_blocks (id) WHERE body IS NOT NULL;
-    CREATE TABLE IF NOT EXISTS turn (id INTEGER PRIMARY KEY, seen INTEGER NOT NULL)";
-/// Nor may a promise wait for a save or a turn. Its file may be deleted while no gateway runs.
+    CREATE TABLE IF NOT EXISTS last_turn (
+        id INTEGER PRIMARY KEY, number INTEGER NOT NULL, token INTEGER NOT NULL, reserved_by INTEGER NOT NULL, reserved_ms INTEGER NOT NULL)";
+/// Nor may a promise wait for a save, and every read needs it. Its file may be deleted while no gateway runs.
 const SQLITE_PROMISE_GREETING: &str = "PRAGMA promise.synchronous = NORMAL; PRAGMA promise.journal_mode = WAL;
     CREATE TABLE IF NOT EXISTS promise.promise (id INTEGER PRIMARY KEY, ledger INTEGER NOT NULL, close_time_ms INTEGER NOT NULL)";
 
@@ -73,7 +76,6 @@ const SQLITE_PROMISE_GREETING: &str = "PRAGMA promise.synchronous = NORMAL; PRAG
 pub struct Database {
     writers: Pool,
     turns: Pool,
-    promises: Pool,
     rows: Pool,
     general: Pool,
     reports: Pool,
@@ -104,10 +106,13 @@ impl Database {
             ))
         };
         let books = file(location, SQLITE_GREETING)?;
-        let flights = file(&format!("{location}-flights"), SQLITE_FLIGHTS_GREETING)?;
         let promise = format!("{location}-promise");
         file(&promise, "")?;
         let attach = format!("ATTACH '{}' AS promise", promise.replace('\'', "''"));
+        let flights = file(
+            &format!("{location}-flights"),
+            &format!("{attach}; {SQLITE_PROMISE_GREETING}; {SQLITE_FLIGHTS_GREETING}"),
+        )?;
         let readers = file(
             location,
             &format!("{attach}; {SQLITE_PROMISE_GREETING}; {SQLITE_GREETING}"),
@@ -116,7 +121,6 @@ impl Database {
         Ok(Database {
             writers: open(&books, 1),
             turns: open(&flights, 1),
-            promises: open(&readers, 1),
             rows: open(&readers, ROW_CONNECTIONS),
             general: open(&readers, GENERAL_CONNECTIONS),
             reports: open(&readers, REPORT_CONNECTIONS),
@@ -136,7 +140,6 @@ impl Database {
         Ok(Database {
             writers: open(4),
             turns: open(1),
-            promises: open(1),
             rows: open(ROW_CONNECTIONS),
             general: open(GENERAL_CONNECTIONS),
             reports: open(REPORT_CONNECTIONS),
@@ -306,37 +309,10 @@ impl Database {
             .await
     }
 
-    /// It does not wait for books that are behind, or for promises.
-    pub async fn rows_at_once(&self) -> Result<Session> {
-        Ok(self
-            .begin_fresh(&self.rows, BY_INDEX, STATEMENT_TIME, true)
-            .await?
-            .0)
-    }
-
     /// For long reads.
     pub async fn snapshot(&self) -> Result<Session> {
         self.begin_patiently(&self.reports, "SET LOCAL jit = off", REPORT_TIME)
             .await
-    }
-
-    /// From now on, no gateway on this database answers from before that ledger.
-    pub async fn promise(&self, ledger: u64, close_time_ms: u64) -> Result<()> {
-        // `BEGIN IMMEDIATE` would lock SQLite's books too.
-        let begin = if self.is_postgres() {
-            self.writers_begin()
-        } else {
-            "BEGIN".into()
-        };
-        let sql = format!(
-            "{begin}; INSERT INTO promise VALUES (0, {ledger}, {close_time_ms})
-             ON CONFLICT (id) DO UPDATE SET ledger = excluded.ledger, close_time_ms = excluded.close_time_ms
-             WHERE (promise.close_time_ms, promise.ledger) < (excluded.close_time_ms, excluded.ledger)"
-        );
-        let (session, _) = self.open(&self.promises, &sql, STATEMENT_TIME).await?;
-        session.commit().await?;
-        self.freshness.note_promise(ledger);
-        Ok(())
     }
 
     /// For a command that follows no ledgers. It fails if the gateway that promised has stopped before it saved.
@@ -375,7 +351,7 @@ impl Database {
         self.begin_writing(&self.writers).await
     }
 
-    /// A transaction on the tables `turn` and `flights`.
+    /// A transaction on the appends in flight and the owed blocks.
     pub async fn turn(&self) -> Result<Session> {
         let begin = self.writers_begin();
         Ok(self.open(&self.turns, &begin, STATEMENT_TIME).await?.0)

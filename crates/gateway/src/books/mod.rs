@@ -27,14 +27,12 @@ mod entries;
 mod erased_numbers;
 mod erasure_rows;
 mod erasures;
-mod flights;
 mod former;
 mod history;
 mod incoming;
 mod intents;
 mod kept;
 mod loading;
-mod looking;
 mod lost_addresses;
 mod memory;
 mod network;
@@ -95,7 +93,6 @@ pub use self::incoming::{IncomingFilter, IncomingPage, REMARKS};
 pub use self::intents::{HoldFilter, HoldPage, RequestToPayFilter, RequestToPayPage};
 pub use self::kept::Kept;
 pub use self::loading::read_head;
-use self::looking::Lookups;
 pub use self::memory::Trust;
 use self::memory::{Progress, Proven, Sieve};
 pub use self::news::Happenings;
@@ -117,7 +114,7 @@ pub use self::sent::Sent;
 pub use self::statement::{Line, Period, Statement};
 pub use self::treasury::TreasuryFilter;
 pub use self::webhooks::{Body, Fate, Leased, ReplayRequest, Replayed, Run, WebhookPage};
-pub(crate) use self::working::Phones;
+pub(crate) use self::working::Author;
 use self::working::WorkingSet;
 use crate::database::Database;
 use crate::keys::Keys;
@@ -138,7 +135,6 @@ pub struct Books {
     progress: Arc<Progress>,
     pub(crate) working: Arc<WorkingSet>,
     saver: tokio::sync::Mutex<JoinSet<Infallible>>,
-    lookups: Lookups,
     details: Details,
     audit_log: AuditLog,
     putting_back: PuttingBack,
@@ -148,7 +144,7 @@ pub struct Books {
 }
 
 impl Books {
-    /// Panics if the task that saves does.
+    /// Panics if the task that saves does, or a thread of the working set.
     pub(crate) async fn watch_saver(self: Arc<Self>) -> Infallible {
         let Some(Err(failure)) = self.saver.lock().await.join_next().await else {
             unreachable!("it never returns")

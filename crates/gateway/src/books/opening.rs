@@ -15,7 +15,6 @@ use super::checksum::{Checksum, Sum};
 use super::details::Details;
 use super::details_cache::DetailsCache;
 use super::loading::read_head;
-use super::looking::Lookups;
 use super::memory::{Progress, Proven, Trust};
 use super::network::{read_proven, save_assets};
 use super::putting_back::PuttingBack;
@@ -114,7 +113,8 @@ impl Books {
         }
         let head = Arc::new(read_head(&mut session).await?);
         let (trust, rulebook) = read_proven(&mut session).await?;
-        let working = Arc::new(WorkingSet::new(&database, head.clone()));
+        let (working, threads) = WorkingSet::start(&database, owner.network, head.clone());
+        let working = Arc::new(working);
         let progress = Arc::new(Progress::new(head.clone()));
         let putting_back = PuttingBack {
             database: database.clone(),
@@ -128,6 +128,8 @@ impl Books {
             working: working.clone(),
             progress: progress.clone(),
         };
+        let mut tasks = JoinSet::from_iter([saver.run()]);
+        tasks.spawn(threads);
         Ok(Books {
             firm,
             address: head.address,
@@ -144,9 +146,8 @@ impl Books {
             proven: Proven::new(trust, rulebook),
             progress,
             sieve: Default::default(),
-            lookups: Lookups::new(working.clone()),
             working,
-            saver: JoinSet::from_iter([saver.run()]).into(),
+            saver: tasks.into(),
             database,
         })
     }

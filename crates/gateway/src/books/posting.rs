@@ -5,16 +5,12 @@ use std::sync::Arc;
 use tokio::task::block_in_place;
 use trellis_books::Stop;
 use trellis_books::rows::Head;
+use trellis_engine::{Epoch, ReadLedger};
 use trellis_ledger::Ledger;
 
 use super::unkept::Unkept;
 use super::{Books, Trust};
 use crate::database::Result;
-
-/// Posting waits while this much is not saved (backpressure). A million deposits take 1 GB.
-const MOST_UNSAVED_ROWS: usize = 1 << 20;
-const MOST_UNSAVED_ANSWERS: usize = 1 << 17;
-const MOST_UNSAVED_LEDGERS: u64 = 4_096;
 
 impl Books {
     /// The database is asked again, since a rebuild may have run meanwhile.
@@ -38,28 +34,17 @@ impl Books {
             self.saved().await;
             return Ok(Err(Stop::OtherChain(self.working.head().last.sequence + 1)));
         }
-        let (mut sieve, mut unpromised) = (self.sieve.lock().await, ledgers.last());
-        let mut rest = ledgers.iter();
+        let (mut sieve, mut rest) = (self.sieve.lock().await, ledgers.iter());
         loop {
-            let has_room = self.working.until(|lag| {
-                lag.rows < MOST_UNSAVED_ROWS
-                    && lag.answers < MOST_UNSAVED_ANSWERS
-                    && lag.posted - lag.saved < MOST_UNSAVED_LEDGERS
-            });
-            has_room.await;
             let head = self.working.head();
             let Some(ledger) = rest.find(|it| it.header.sequence == head.last.sequence + 1) else {
                 return Ok(Ok(head));
             };
             let reader = self.learn_addresses(&mut sieve, head.addresses).await?;
-            let extract = block_in_place(|| reader.read(ledger));
-            if let Some(last) = unpromised.take_if(|_| !extract.is_empty()) {
-                self.database
-                    .promise(last.header.sequence, last.header.close_time_ms)
-                    .await?;
-            }
+            let mut read = block_in_place(|| ReadLedger::new(ledger.clone().into(), &head, reader));
+            read.promise = Epoch::of(&rest.as_slice().last().unwrap_or(ledger).header);
             let trust = new_trust.filter(|it| it.ledger == ledger.header.sequence);
-            let posted = self.working.post(&head, extract, trust).await?;
+            let posted = self.working.post(read, trust.cloned()).await?;
             // Followers take the trust map from the database, and a stop holds until the saved head moves.
             if trust.is_some() || posted.is_err() {
                 self.saved().await;

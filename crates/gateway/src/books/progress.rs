@@ -107,9 +107,7 @@ impl Books {
         let (head, mut session) = self.working.newest().await?;
         let trust = self.reload_rulebook(&mut session).await?;
         let freshness = self.database.freshness();
-        self.working
-            .change(|state| self.progress.announce(&state.saved_head, freshness))
-            .await;
+        (self.working).with_backlog(|it| self.progress.announce(it.saved_head(), freshness));
         Ok((head, trust))
     }
 

@@ -1,7 +1,6 @@
 //! The rows of the books, for whoever has their keys.
 
 use tokio::time::{Instant, timeout_at};
-use trellis_books::records::{Answer, Status};
 use trellis_books::rows::Answered;
 use trellis_books::{Books as Rows, Id};
 
@@ -14,7 +13,7 @@ impl Books {
         &self,
         find: impl FnMut(&mut Rows) -> T + Send + 'static,
     ) -> Result<T, ApiError> {
-        self.lookups.look(find).await
+        self.working.look(find).await
     }
 
     /// Whether no ledger has closed for 3 s. The network may only be resting.
@@ -24,18 +23,20 @@ impl Books {
 
     /// The answer under `id` once it is not pending, or as it is at the `deadline`.
     pub async fn settled(&self, id: Id, deadline: Instant) -> Result<Option<Answered>, ApiError> {
-        loop {
-            let mut postings = self.in_memory();
-            let found = self
-                .look(move |rows| rows.tables.answers.get(&id).cloned())
-                .await?;
-            let is_pending = matches!(
-                found.as_ref().map(|it| &it.answer),
-                Some(Answer::Order(_, progress) | Answer::Trade(_, progress)) if progress.status == Status::Pending
-            );
-            if !is_pending || timeout_at(deadline, postings.changed()).await.is_err() {
-                return Ok(found);
-            }
+        let found = self.look(move |rows| rows.tables.answers.get(&id).cloned());
+        match found.await? {
+            Some(it) if it.answer.is_pending() => self.settled_from(it, deadline).await,
+            found => Ok(found),
         }
+    }
+
+    /// The same for one that has just been read, and is `pending`.
+    pub async fn settled_from(
+        &self,
+        pending: Answered,
+        deadline: Instant,
+    ) -> Result<Option<Answered>, ApiError> {
+        let settled = timeout_at(deadline, self.working.watch(pending.id));
+        settled.await.unwrap_or(Ok(Some(pending)))
     }
 }

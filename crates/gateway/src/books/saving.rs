@@ -44,17 +44,15 @@ impl Saver {
             self.progress
                 .saving_seconds
                 .observe(began.elapsed().as_secs_f64());
-            let ended = self.working.change(|state| {
-                match &outcome {
-                    Ok(Some((step, head))) => state.note_saved(*step, head.clone()),
-                    Ok(None) => {}
-                    Err(_) => state.start_from(state.saved_head.clone()),
-                }
-                self.progress
-                    .announce(&state.saved_head, self.database.freshness());
-                state.lag.saved
+            match &outcome {
+                Ok(Some((step, head))) => self.working.note_saved(*step, head.clone()),
+                Ok(None) => {}
+                Err(_) => self.working.forget_unsaved().await,
+            }
+            announced = self.working.with_backlog(|it| {
+                (self.progress).announce(it.saved_head(), self.database.freshness());
+                it.lag().saved
             });
-            announced = ended.await;
             if let Err(error) = outcome {
                 tracing::warn!(%error, "cannot save the books");
                 sleep(PAUSE_AFTER_FAILURE).await;
@@ -67,11 +65,10 @@ impl Saver {
         let saved = self.working.lag().saved;
         let mut session = self.putting_back.begin().await?;
         let head = lock_head(&mut session).await?;
-        let taken = self.working.change(|state| {
-            let step = state.meet(saved, &head)?;
-            Some((step, state.take_unsaved(step, MOST_ROWS)))
-        });
-        let Some((step, ledgers)) = taken.await else {
+        let taken = (self.working).with_backlog(|it| it.take_after(&head, MOST_ROWS));
+        let Some((step, ledgers)) = taken else {
+            drop(session);
+            self.working.meet(head, saved).await;
             return Ok(None);
         };
         let Some(unsaved) = block_in_place(|| ledgers.into_iter().reduce(Unsaved::then)) else {

@@ -6,12 +6,14 @@ use trellis_books::records::{
     TreasuryState, Verdict,
 };
 use trellis_books::{
-    Books as Rows, Change, Decision, PayoutPlacement, Request, Table, Tables, Writer,
+    Books as Rows, Change, Decision, Flight, PayoutPlacement, Request, Table, Tables, Writer,
 };
+use trellis_engine::Call;
 use trellis_ledger::Payment;
 use trellis_ledger::accounts::Step;
 
 use super::tables::{Stored, encode, on_each_table};
+use super::working::exchange::{Exchanger, Known};
 use super::*;
 use crate::SetupError;
 use crate::database::{Cell, DatabaseError, Result, Session};
@@ -54,12 +56,14 @@ async fn decide(
     writer: &mut Writer,
     requests: &[Request],
 ) -> trellis_books::Written {
-    let mut phones = Phones::default();
-    let promised = books.working.catch_up().await.unwrap();
-    let written = books.working.read(promised, &mut phones, |rows| {
-        writer.decide(rows, &asked(requests))
+    let (before, requests) = (writer.clone(), asked(requests));
+    let decided = books.look(move |rows| {
+        let mut writer = before.clone();
+        (writer.decide(rows, &requests), writer)
     });
-    written.await.unwrap()
+    let (written, after) = decided.await.unwrap();
+    *writer = after;
+    written.unwrap()
 }
 
 async fn compare<R: Stored>(session: &mut Session, table: &Table<R>) -> Result<()> {
@@ -400,35 +404,64 @@ async fn an_erasure_also_erases_from_a_restored_backup_and_spares_later_details(
 }
 
 async fn twins_that_take_turns_both_get_their_appends_accepted_and_overdraw_nobody(mut it: Stage) {
-    let (twin, mut twins_writer) = (
-        open(&it.net, &it.location, NORTH).await.unwrap(),
-        it.writer.clone(),
-    );
-    let in_turn = async |books: &Books, writer: &mut Writer, requests: &[Request]| {
-        let (mut turn, head) = (books.take_turn().await.unwrap(), books.working.head());
-        turn.brief(writer, &head).await.unwrap();
-        let written = decide(books, writer, requests).await;
-        turn.end(writer, &head, 0).await.unwrap();
-        (written.decisions, written.flight.unwrap().payment)
+    let [one, two] = [(); 2].map(|()| Exchanger::new(&it.books.database));
+    let exchange = async |twin: &Exchanger, last_turn, flight: Option<&Flight>| {
+        let call = Call {
+            is_writer: true,
+            last_turn,
+            wants_turn: flight.is_some(),
+            flights: Vec::from_iter(flight.cloned().map(Arc::new)),
+            ..Call::default()
+        };
+        let (last_saved, last_posted) = (0, u64::MAX);
+        twin.exchange(
+            &call,
+            Known {
+                last_saved,
+                last_posted,
+            },
+        )
+        .await
+        .unwrap()
+        .0
     };
     let pay = |key, amount| payment(key, "ann", "ann", usd(amount));
-    let (_, first) = in_turn(&it.books, &mut it.writer, &[pay("a", 60)]).await;
-    let (decisions, second) = in_turn(
-        &twin,
-        &mut twins_writer,
-        &[pay("a", 60), pay("b", 60), pay("c", 40)],
-    )
-    .await;
+    let (before, mut twins_writer) = (
+        Some(exchange(&two, None, None).await.last_turn),
+        it.writer.clone(),
+    );
+    let first = decide(&it.books, &mut it.writer, &[pay("a", 60)])
+        .await
+        .flight
+        .unwrap();
+    assert!(exchange(&one, before, Some(&first)).await.is_committed);
+
+    let requests = [pay("a", 60), pay("b", 60), pay("c", 40)];
+    let unaware = decide(&it.books, &mut twins_writer.clone(), &requests).await;
+    let lost = exchange(&two, before, unaware.flight.as_ref()).await;
+    assert!(!lost.is_committed && lost.may_write);
+    lost.flights
+        .into_iter()
+        .for_each(|it| twins_writer.adopt(it));
+    let aware = decide(&it.books, &mut twins_writer, &requests).await;
     assert_eq!(
-        decisions,
+        aware.decisions,
         [Decision::Wait, Decision::Wait, Decision::Recorded]
     );
-    it.accept(&[second, first]).await;
+    let second = aware.flight.unwrap();
+    let won = exchange(&two, Some(lost.last_turn), Some(&second)).await;
+    assert!(won.is_committed && won.flights.is_empty());
+    assert_eq!(exchange(&one, None, None).await.flights.len(), 2);
+    it.accept(&[second.payment, first.payment]).await;
 }
 
 async fn books_that_may_be_behind_answer_no_read(mut it: Stage) {
-    let database = it.books.database.clone();
-    let is_refused = async || matches!(database.rows_at_once().await, Err(DatabaseError::Behind));
+    let (database, working) = (it.books.database.clone(), it.books.working.clone());
+    let is_refused = async || {
+        let (look, read) = tokio::join!(working.look(|_| ()), database.read());
+        assert_eq!(look.is_err(), read.is_err());
+        matches!(read, Err(DatabaseError::Behind))
+    };
     database.freshness().beat();
     assert!(is_refused().await, "no ledger has closed since the start");
     // Far enough ahead that no pause of this test counts.
@@ -533,16 +566,14 @@ async fn a_reader_of_phone_numbers_learns_of_unsaved_customers_and_of_lost_detai
         .unwrap();
     let mut held = it.books.database.transaction().await.unwrap();
     saving::lock_head(&mut held).await.unwrap();
-    let mut phones = Phones::default();
-    let mut read = async |books: &Books| {
-        let find = |rows: &mut Rows| {
-            let tables = &mut rows.tables;
-            Ok((
+    let read = async |books: &Books| {
+        let find = |Rows { tables, .. }: &mut Rows| {
+            (
                 tables.holder_of(&text("+15550100")),
                 tables.is_in_doubt(&text("+15550101")),
-            ))
+            )
         };
-        books.working.read(0, &mut phones, find).await.unwrap()
+        books.look(find).await.unwrap()
     };
     assert_eq!(read(&it.books).await, (None, false));
     for (customer, details, is_in_doubt) in [("bob", kept, false), ("cat", Hash([7; 32]), true)] {

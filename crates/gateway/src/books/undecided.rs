@@ -53,12 +53,12 @@ impl Books {
 
     /// What any gateway on this database has sent, and the books do not have yet.
     pub async fn records_in_flight(&self) -> Reply<Vec<Record>> {
-        let sql = "SELECT body FROM flights WHERE ended IS NULL";
+        let sql = "SELECT body FROM appends_in_flight";
         let mut session = self.database.turn().await?;
         let bodies: Vec<(String,)> = session.query(sql, vec![]).await?;
         session.commit().await?;
         let flights = Result::<Vec<Flight>>::from_iter(bodies.iter().map(|(body,)| decode(body)))?;
-        // A row is ended only at the next turn after its ledger.
+        // A row stays until its ledger is saved.
         let account = self.look(|rows| rows.head.account.clone()).await?;
         let is_open = |flight: &&Flight| {
             !account

@@ -42,6 +42,9 @@ pub enum DatabaseError {
     TooLarge(u64),
     #[error("the books have moved to PostgreSQL; set `database` to its URL")]
     Moved,
+    /// What the engine has told all who waited for the same statement.
+    #[error("{0}")]
+    Told(String),
     #[error("the books are catching up with the ledger")]
     Behind,
     #[error(
@@ -144,6 +147,7 @@ impl DatabaseError {
                 sqlx::Error::Io(_) | sqlx::Error::PoolTimedOut | sqlx::Error::Protocol(_),
             )
             | Self::Silent
+            | Self::Told(_)
             | Self::ReadOnly
             | Self::NotWhole(_)
             | Self::Spare(_)

@@ -288,6 +288,10 @@ impl<C: Driver> Link<C> {
         Ok(())
     }
 
+    pub fn note_commit(&mut self) {
+        self.state = State::Idle;
+    }
+
     pub async fn commit(&mut self) -> sqlx::Result<()> {
         if self.state != State::Idle {
             self.connection().script("COMMIT").await?;

@@ -12,7 +12,9 @@ const FUNCTIONS: &str = "books_are_admitted books_must_be_admitted books_tally b
 /// With the migration that makes each. The older ones are never dropped or taken over.
 fn droppable() -> impl Iterator<Item = (i64, &'static str)> {
     let own = ["tallies", "admission"].map(|name| (tallies::FIRST_VERSION, name));
-    (tallies::with_versions().filter(|(since, _)| *since >= tallies::FIRST_VERSION)).chain(own)
+    let unlogged = ["last_turn", "appends_in_flight"].map(|name| (1200, name));
+    let tallied = tallies::with_versions().filter(|(since, _)| *since >= tallies::FIRST_VERSION);
+    tallied.chain(own).chain(unlogged)
 }
 
 /// Fails if a migration that is not `done` would take a table of somebody else's.

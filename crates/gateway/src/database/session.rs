@@ -397,6 +397,11 @@ impl Session {
         self.either(false, true)
     }
 
+    /// For one whose script has ended its transaction.
+    pub(super) fn note_commit(mut self) {
+        on_either!(&mut self.link, link => link.note_commit())
+    }
+
     /// After an error here, the transaction may or may not have been committed.
     pub async fn commit(mut self) -> Result<()> {
         on_either!(&mut self.link, link => guarded!(link, self.time_limit, link.commit()))

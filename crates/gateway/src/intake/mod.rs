@@ -1,9 +1,7 @@
 //! Where every request that decides anything goes. Those that arrive together share an append.
 
-mod fetching;
-mod job;
+mod asker;
 mod late_trades;
-mod queue;
 mod writing;
 
 use std::convert::Infallible;
@@ -12,15 +10,15 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 use trellis_books::{Asked, Authority, Decision, Grounds, Request, Stamp};
 use trellis_client::Client;
-use trellis_ledger::accounts::Transfer;
+use trellis_engine::Unanswered;
+pub use trellis_engine::{Outcome, SentTransfer};
 
-pub use self::job::Outcome;
-use self::job::{Asker, Job};
+use self::asker::{Asker, Listener, Times};
 use self::late_trades::{Bargain, LateTrades};
 use self::writing::Writing;
 use crate::books::Books;
@@ -28,8 +26,6 @@ use crate::error::{ApiError, ErrorCode};
 use crate::metrics::Metrics;
 use crate::submitter::appends;
 
-/// Beyond this many requests that wait, new ones are told to try later (load shedding).
-const MAX_REQUESTS: usize = 65_536;
 /// How long a copy whose appends keep losing asks balancers to stay away.
 const STARVED_TIME: Duration = Duration::from_secs(10);
 const WAKING_TIME: Duration = Duration::from_secs(10);
@@ -43,8 +39,7 @@ pub fn grounds(authority: impl Into<Authority>) -> Grounds {
 #[derive(Clone)]
 pub struct Intake {
     books: Arc<Books>,
-    jobs: mpsc::UnboundedSender<Job>,
-    places: Arc<Semaphore>,
+    metrics: Arc<Metrics>,
     late_trades: Arc<LateTrades>,
     starved_at: Arc<Mutex<Option<Instant>>>,
 }
@@ -57,34 +52,17 @@ impl Intake {
         metrics: Arc<Metrics>,
         tasks: &mut JoinSet<Infallible>,
     ) -> Intake {
-        let (jobs, queue) = mpsc::unbounded_channel();
-        let intake = Intake {
-            books: books.clone(),
-            jobs,
-            places: Semaphore::new(MAX_REQUESTS).into(),
-            late_trades: Arc::default(),
-            starved_at: Arc::default(),
-        };
-        let (fetched, for_writer) = mpsc::unbounded_channel();
-        tasks.spawn(fetching::ahead_of_deciding(
-            books.clone(),
-            metrics.clone(),
-            queue,
-            fetched,
-        ));
-        let (initiated, transfers) = mpsc::unbounded_channel();
-        tasks.spawn(fetching::ahead_of_posting(books.clone(), transfers));
-        let (dispatcher, news) = mpsc::unbounded_channel();
+        let ((dispatcher, news), starved_at) = (mpsc::unbounded_channel(), Arc::default());
         tasks.spawn(appends::dispatch(nodes, metrics.clone(), news));
-        let writing = Writing::new(
+        tasks.spawn(heed_uncredited(books.clone()));
+        let writing = Writing::new(&books, dispatcher, metrics.clone(), Arc::clone(&starved_at));
+        books.working.begin_writing(writing);
+        Intake {
             books,
-            dispatcher,
             metrics,
-            intake.starved_at.clone(),
-            initiated,
-        );
-        tasks.spawn(writing.run(for_writer));
-        intake
+            late_trades: Arc::default(),
+            starved_at,
+        }
     }
 
     /// Decides `request` again and again, until the posted books have its outcome. At the `deadline`, or when this is dropped,
@@ -105,7 +83,7 @@ impl Intake {
         request: Request,
         grounds: &Grounds,
         deadline: Instant,
-        transfers: mpsc::UnboundedSender<Transfer>,
+        transfers: mpsc::UnboundedSender<SentTransfer>,
     ) -> Result<Outcome, ApiError> {
         self.enqueue(request, grounds, deadline, Some(transfers))
             .await
@@ -148,40 +126,44 @@ impl Intake {
         }
     }
 
+    fn explain(&self, why: Unanswered) -> ApiError {
+        let working = &self.books.working;
+        match self.books.check_recent(&working.head()) {
+            Err(unready) if why == Unanswered::Unready => unready,
+            _ => working.explain(why),
+        }
+    }
+
     async fn enqueue(
         &self,
         request: Request,
         grounds: &Grounds,
         deadline: Instant,
-        transfers: Option<mpsc::UnboundedSender<Transfer>>,
+        transfers: Option<mpsc::UnboundedSender<SentTransfer>>,
     ) -> Result<Outcome, ApiError> {
         let mut asked = Asked {
             request,
             grounds: grounds.clone(),
         };
-        if let Some(block) = asked.block() {
-            self.books.owe_block(&block).await?;
-        }
-        let place = self.places.clone().try_acquire_owned();
-        let _place = place.map_err(|_| try_later("the gateway is overloaded"))?;
         let ((reply, outcome), has_left) = (oneshot::channel(), Arc::<AtomicBool>::default());
         let is_change = matches!(asked.request, Request::Change { .. });
         let bargain = Bargain::of(&asked.request);
         let came =
             (bargain.as_ref().and_then(|it| self.late_trades.take(it))).unwrap_or(grounds.came);
         asked.grounds.came = came;
-        let _ = self.jobs.send((
-            asked,
-            Asker {
-                reply,
+        let asker = Asker {
+            reply,
+            listener: transfers.map(|transfers| Listener {
                 transfers,
                 has_left: has_left.clone(),
-                _place,
-                stage_began: Instant::now(),
-            },
-        ));
+            }),
+            metrics: self.metrics.clone(),
+            is_order: matches!(asked.request, Request::Order(_)),
+            times: Times::new(),
+        };
+        self.books.working.ask(asked, asker);
         let outcome = async {
-            let outcome = outcome.await?;
+            let outcome = outcome.await?.map_err(|why| self.explain(why));
             // An erasure has not happened until it is saved, and a command ends with its change.
             if is_change && outcome.is_ok() {
                 let (ledger, mut saves) = (
@@ -201,6 +183,18 @@ impl Intake {
                 Err(undecided())
             }
         }
+    }
+}
+
+/// Requests that wait for money which is not credited yet are decided again whenever more is known of that.
+async fn heed_uncredited(books: Arc<Books>) -> Infallible {
+    let mut uncredited = books.uncredited();
+    loop {
+        uncredited
+            .changed()
+            .await
+            .expect("the books have its sender");
+        books.working.rouse();
     }
 }
 

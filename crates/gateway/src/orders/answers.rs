@@ -17,7 +17,7 @@ impl Orders {
     pub async fn answer(&self, it: &Ordering, mut answered: Answered) -> Reply<Payment> {
         check_same_request(it, &answered)?;
         if answered.answer.is_pending() {
-            let settled = self.books.settled(answered.id, it.deadline).await?;
+            let settled = self.books.settled_from(answered, it.deadline).await?;
             answered = settled.ok_or_else(ApiError::withdrawn)?;
             check_same_request(it, &answered)?;
         }

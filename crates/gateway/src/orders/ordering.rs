@@ -10,12 +10,11 @@ use trellis_books::records::{Attempt, Destination, Key, Order, Reason, Referral,
 use trellis_books::rows::Answered;
 use trellis_books::{Authority, Credential, Decision, Grounds, Money, Placement, Request, Text};
 use trellis_ledger::Hash;
-use trellis_ledger::accounts::Transfer;
 
 use super::{Orders, PATIENCE, unrecorded};
 use crate::books::show_customer;
 use crate::error::{ApiError, ErrorCode, Reply};
-use crate::intake::{Outcome, grounds, undecided};
+use crate::intake::{Outcome, SentTransfer, grounds, undecided};
 use crate::model::{Customer, HeldRequest, PaymentKind, Verdict, id_or_phone, is_phone, to_text};
 
 /// However long screening has taken, the reply waits this long for a ledger.
@@ -162,7 +161,7 @@ impl Orders {
         &self,
         it: &Ordering,
         mut placement: Placement,
-        transfers: Option<mpsc::UnboundedSender<Transfer>>,
+        transfers: Option<mpsc::UnboundedSender<SentTransfer>>,
     ) -> Reply<Answered> {
         let answered = self
             .pass(it, &mut placement, Request::Order, transfers)
@@ -211,7 +210,7 @@ impl Orders {
         it: &Ordering,
         placement: &mut Placement,
         request: impl Fn(Box<Placement>) -> Request,
-        transfers: Option<mpsc::UnboundedSender<Transfer>>,
+        transfers: Option<mpsc::UnboundedSender<SentTransfer>>,
     ) -> Reply<Option<Answered>> {
         let mut reply_by = None;
         loop {

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trellis_books::records::{Answer, Cancellation, Status};
 use trellis_books::rows::Answered;
 use trellis_books::{Authority, Id, Placement, Premise, Request, Text};
+use trellis_engine::SentTransfer;
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::Transfer;
 
@@ -166,7 +167,7 @@ impl Remittances {
             (placement.order.payer.clone(), mpsc::unbounded_channel());
         // If an append is given up, the order is decided again, and that is another transfer.
         let offer_each = async {
-            while let Some(transfer) = initiated.recv().await {
+            while let Some(SentTransfer { transfer, .. }) = initiated.recv().await {
                 let _ = plan.initiated.set(());
                 tokio::spawn(
                     self.clone()

@@ -1,72 +1,66 @@
 //! The **working set:** the rows that are in use, in memory, as the last proven ledger has left them.
 //!
-//! The ledger is the books' write-ahead log, so an answer need not wait until its rows are in the database. Ledgers are posted
-//! here, and [saved](super::saving) behind. All of it may be lost at any time, and those ledgers are then posted again.
+//! One thread owns it, and runs the [`Engine`]. A second hands out what that finds, so that the first wakes nobody and frees
+//! little. Ledgers are posted here, and [saved](super::saving) behind.
 
-mod fetched;
-mod holders;
-mod phones;
-mod state;
-mod trail;
+mod backlog;
+mod courier;
+mod driver;
+pub(super) mod exchange;
+mod fetching;
 
-use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::sync::mpsc::{Sender, channel};
 
 use parking_lot::Mutex;
-use tokio::sync::{RwLock, watch};
-use tokio::task::{block_in_place, spawn_blocking};
-use tokio::time::timeout;
-use trellis_books::rows::{Address, Head};
-use trellis_books::{Books as Rows, Extract, Posted, RowsNeeded, Stop, post};
+use tokio::sync::{oneshot, watch};
+use trellis_books::rows::{Address, Answered, Head};
+use trellis_books::{Asked, Books as Rows, Id, Stop};
+use trellis_engine::{
+    Asker, Engine, Limits, Look, Outcome, ReadLedger, Step, Unanswered, Unposted,
+};
 use trellis_ledger::Hash;
 
-use self::fetched::Fetched;
-pub use self::phones::Phones;
-use self::state::attempt;
-pub use self::state::{Lag, State, Unsaved};
-use super::details;
-use super::loading::{read_head, with_rows};
+pub use self::backlog::{Backlog, Lag, Unsaved};
+pub use self::driver::Author;
+use self::driver::{Driver, Input};
+use super::loading::read_head;
 use super::memory::Trust;
 use super::news::LatestNews;
-use crate::database::{Database, DatabaseError, Needed, Patience, Result, Session};
+use crate::database::{Database, DatabaseError, Result, Session};
+use crate::error::{ApiError, ErrorCode, Reply};
 
-/// A thread that has waited this long for the working set hands its other tasks to another, since a posting may have it.
-const SHORT_WAIT: Duration = Duration::from_micros(500);
-
+/// Its threads end when it is dropped.
 pub struct WorkingSet {
+    inbox: Sender<Input>,
+    shared: Arc<Shared>,
+}
+
+/// What the threads show of the working set.
+pub struct Shared {
     database: Database,
-    /// Never held during I/O. An async lock would stay idle while its next holder queues behind thousands of woken orders.
-    state: Mutex<State>,
-    /// A reader whose [`Phones`] were outdated once holds up postings, or an import could keep it from ever ending.
-    postings: RwLock<()>,
     head: watch::Sender<Arc<Head>>,
     lag: watch::Sender<Lag>,
+    backlog: Mutex<Backlog>,
     era: AtomicU64,
+    /// That of the last exchange or fetch which failed.
+    failure: Mutex<Option<ApiError>>,
     pub news: LatestNews,
 }
 
-impl WorkingSet {
-    pub fn new(database: &Database, head: Arc<Head>) -> WorkingSet {
-        WorkingSet {
-            database: database.as_saved(),
-            state: State::new(0, head.clone()).into(),
-            postings: RwLock::default(),
-            head: watch::Sender::new(head),
-            lag: watch::Sender::default(),
-            era: AtomicU64::new(0),
-            news: LatestNews::default(),
-        }
-    }
+impl std::ops::Deref for WorkingSet {
+    type Target = Shared;
 
+    fn deref(&self) -> &Shared {
+        &self.shared
+    }
+}
+
+impl Shared {
     pub fn head(&self) -> Arc<Head> {
         self.head.borrow().clone()
-    }
-
-    /// It rises at each posted erasure, and whenever memory starts again. It does so before the head moves.
-    pub fn era(&self) -> u64 {
-        self.era.load(Ordering::SeqCst)
     }
 
     pub fn heads(&self) -> watch::Receiver<Arc<Head>> {
@@ -75,6 +69,11 @@ impl WorkingSet {
 
     pub fn lag(&self) -> Lag {
         *self.lag.borrow()
+    }
+
+    /// It rises at each posted erasure, and whenever memory starts again and so may have passed over one.
+    pub fn era(&self) -> u64 {
+        self.era.load(Ordering::SeqCst)
     }
 
     pub async fn until(&self, holds: impl FnMut(&Lag) -> bool) {
@@ -87,168 +86,208 @@ impl WorkingSet {
         self.until(|lag| lag.saved >= posted).await;
     }
 
-    pub async fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        let soon = self.state.try_lock_for(SHORT_WAIT);
-        let mut state = soon.unwrap_or_else(|| block_in_place(|| self.state.lock()));
-        let outcome = change(&mut state);
-        if let Some(unused) = state.evict() {
-            spawn_blocking(move || drop(unused));
-        }
-        self.era.store(state.era, Ordering::SeqCst);
-        if !Arc::ptr_eq(&self.head(), &state.head) {
-            self.head.send_replace(state.head.clone());
-        }
-        if self.lag() != state.lag {
-            self.lag.send_replace(state.lag);
+    pub fn with_backlog<T>(&self, change: impl FnOnce(&mut Backlog) -> T) -> T {
+        let mut backlog = self.backlog.lock();
+        let outcome = change(&mut backlog);
+        if self.lag() != backlog.lag() {
+            self.lag.send_replace(backlog.lag());
         }
         outcome
+    }
+
+    /// Only whoever [writes](Author) knows why books are not ready.
+    pub fn explain(&self, why: Unanswered) -> ApiError {
+        match why {
+            Unanswered::Full => ErrorCode::TryLater
+                .because("the gateway is overloaded; send the same request again"),
+            Unanswered::Failed => (self.failure.lock().clone()).expect("it is noted first"),
+            Unanswered::Behind | Unanswered::Unready => DatabaseError::Behind.into(),
+        }
+    }
+}
+
+impl WorkingSet {
+    /// Also returns a task that panics if a thread does.
+    pub fn start(
+        database: &Database,
+        network: Hash,
+        head: Arc<Head>,
+    ) -> (WorkingSet, impl Future<Output = Infallible> + use<>) {
+        let limits = Limits::default();
+        let limits = match cfg!(test) {
+            true => Limits {
+                generation_rows: 4,
+                ..limits
+            },
+            false => limits,
+        };
+        let engine = Engine::new(Head::clone(&head), network, limits);
+        let shared = Arc::new(Shared {
+            database: database.as_saved(),
+            head: watch::Sender::new(head.clone()),
+            lag: watch::Sender::default(),
+            backlog: Backlog::new(0, head).into(),
+            era: AtomicU64::new(0),
+            failure: Mutex::default(),
+            news: LatestNews::default(),
+        });
+        let ((inbox, inputs), (parcels, to_deliver)) = (channel(), channel());
+        let (driver, for_courier) = (
+            Driver::new(engine, shared.clone(), inbox.clone(), parcels),
+            shared.clone(),
+        );
+        let ends = [
+            spawn_thread("engine", move || driver.run(inputs)),
+            spawn_thread("courier", move || courier::run(&for_courier, to_deliver)),
+        ];
+        let watch = async move {
+            match futures_util::future::select_all(ends).await.0 {
+                Ok(()) => std::future::pending().await,
+                Err(_) => panic!("a thread of the books has panicked"),
+            }
+        };
+        (WorkingSet { inbox, shared }, watch)
+    }
+
+    fn send(&self, input: Input) {
+        let _ = self.inbox.send(input);
+    }
+
+    /// Returns once what it leads to can be seen here.
+    async fn tell(&self, change: impl FnOnce(&mut Engine) + Send + 'static) {
+        let (done, is_done) = oneshot::channel();
+        self.send(Input::Change(Box::new(change), Some(done)));
+        let _ = is_done.await;
+    }
+
+    pub fn begin_writing(&self, author: impl Author + 'static) {
+        self.send(Input::Author(Box::new(author)));
+    }
+
+    /// Has the [`Author`] brief the engine again.
+    pub fn rouse(&self) {
+        self.send(Input::Change(Box::new(|_| {}), None));
+    }
+
+    pub fn ask(&self, asked: Asked, asker: impl Asker + 'static) {
+        self.send(Input::Ask(asked.into(), Box::new(asker)));
+    }
+
+    /// See [`Books::look`](super::Books::look).
+    pub async fn look<T: Send + 'static>(
+        &self,
+        find: impl FnMut(&mut Rows) -> T + Send + 'static,
+    ) -> Reply<T> {
+        let ((reply, answer), found) = (oneshot::channel(), None);
+        self.send(Input::Look(Box::new(Looking { find, found, reply })));
+        (answer.await.expect("no look panics")).map_err(|why| self.explain(why))
+    }
+
+    /// The answer under `id`, once that is not pending. It passes no fence, so the caller must have seen it pending.
+    pub async fn watch(&self, id: Id) -> Reply<Option<Answered>> {
+        let (reply, answer) = oneshot::channel();
+        self.send(Input::Watch(id, Box::new(Watching(reply))));
+        let outcome = answer.await.expect("no watch panics");
+        Ok(outcome.map_err(|why| self.explain(why))?.answer)
     }
 
     /// The newest head, even if that is behind, and a read of the database that is no newer.
     pub async fn newest(&self) -> Result<(Arc<Head>, Session)> {
         let saved = self.lag().saved;
         let mut session = self.database.even_if_behind().rows().await?;
-        let head = read_head(&mut session).await?;
-        let own = self.change(|it| it.meet(saved, &head).map(|_| it.head.clone()));
-        Ok((own.await.unwrap_or_else(|| head.into()), session))
+        self.meet(read_head(&mut session).await?, saved).await;
+        Ok((self.head(), session))
     }
 
-    /// The last ledger from which any gateway on the database may have answered. Memory may not have it yet, but has all that
-    /// is saved.
-    pub async fn promised(&self) -> Result<u64> {
-        let (saved, freshness) = (self.lag().saved, self.database.freshness());
-        let mut session = self.database.rows_at_once().await?;
-        if !matches!(freshness.needed(), Needed::Ledger(it) if it <= self.head().last.sequence) {
-            let head = read_head(&mut session).await?;
-            self.change(|state| state.meet(saved, &head)).await;
-        }
-        Ok(freshness.promised())
+    /// If the database's `head` is ahead, has gone back or is on another chain, memory starts again from there. `saved` is from
+    /// before it was read.
+    pub async fn meet(&self, head: Head, saved: Step) {
+        self.tell(move |engine| engine.meet(head, saved)).await;
     }
 
-    /// The same, once memory has it.
-    pub async fn catch_up(&self) -> Result<u64> {
-        let (patience, mut heads, mut first) = (Patience::new(), self.heads(), None);
-        loop {
-            let promised = match self.promised().await {
-                Err(DatabaseError::Behind) => None,
-                promised => Some(*first.get_or_insert(promised?)),
-            };
-            let last = heads.borrow_and_update().last.sequence;
-            match promised {
-                Some(promised) if promised <= last => return Ok(promised),
-                _ => _ = timeout(patience.next_pause()?, heads.changed()).await,
-            }
-        }
+    /// Forgets all that is not saved. Those ledgers will be posted again.
+    pub async fn forget_unsaved(&self) {
+        let head = self.with_backlog(|it| Head::clone(it.saved_head()));
+        self.tell(move |engine| engine.start_from(head)).await;
     }
 
-    /// Runs `rules` on what memory has, unless that is from before the ledger `at_least`. It fetches nothing.
-    pub async fn glance(&self, at_least: u64, mut rules: impl FnMut(&mut Rows)) {
-        let rules = |rows: &mut Rows| {
-            if rows.head.last.sequence >= at_least {
-                rules(rows);
-            }
-            Ok(())
-        };
-        let _ = self
-            .change(|state| Phones::default().attempt(state, rules))
-            .await;
+    pub fn note_saved(&self, step: Step, head: Arc<Head>) {
+        self.with_backlog(|it| it.note_saved(step, head));
+        self.send(Input::Change(Box::new(move |it| it.note_saved(step)), None));
     }
 
-    /// Runs `rules` again until they have all their rows, as one ledger from `at_least` on has left them.
-    pub async fn read<T>(
-        &self,
-        at_least: u64,
-        phones: &mut Phones,
-        mut rules: impl FnMut(&mut Rows) -> std::result::Result<T, RowsNeeded>,
-    ) -> Result<T> {
-        let mut rules = |rows: &mut Rows| match rows.head.last.sequence >= at_least {
-            true => rules(rows).map(Ok),
-            false => Ok(Err(DatabaseError::Behind)),
-        };
-        let (mut held, mut fetched) = (None, None::<Fetched>);
-        loop {
-            let run = self.change(|state| {
-                let fits = fetched
-                    .take()
-                    .is_none_or(|it| phones.lend(state, |state| it.give_to(state)));
-                fits.then(|| phones.attempt(state, &mut rules))
-            });
-            let wanted = match run.await {
-                Some(Ok(found)) => return found,
-                Some(Err(wanted)) => wanted,
-                None => break,
-            };
-            if wanted.phones.wanted().next().is_some() {
-                if phones.was_outdated() && held.is_none() {
-                    held = Some(self.postings.read().await);
-                }
-                phones.note_fetch(self.lag().posted);
-            }
-            fetched = Some(Fetched::from(&self.database, self.lag().saved, wanted).await?);
-        }
-        // A twin may go on saving ledgers before this gateway has posted them, so only a snapshot is sure to get to the end.
-        let mut session = self.database.even_if_behind().rows().await?;
-        let mut rows = Rows::partial(read_head(&mut session).await?);
-        with_rows(&mut session, &mut rows, rules).await?
-    }
-
-    /// Posts a ledger, and returns the addresses that it adds. It does nothing unless memory stays at `last` until then.
+    /// Posts a ledger, and returns the addresses that it adds. It does nothing unless memory stays at the head that the ledger was
+    /// read for.
     pub async fn post(
         &self,
-        last: &Arc<Head>,
-        ledger: Extract<'_>,
-        trust: Option<&Trust>,
+        mut ledger: ReadLedger,
+        trust: Option<Trust>,
     ) -> Result<std::result::Result<Vec<Address>, Stop>> {
-        let (_alone, run) = (self.postings.write().await, [ledger]);
-        let mut fetched: Option<Fetched> = None;
-        let (addresses, details) = loop {
-            let posting = self.change(|state| {
-                if let Some(fetched) = fetched.take() {
-                    fetched.give_to(state);
-                }
-                if !Arc::ptr_eq(&state.head, last) {
-                    return Ok(Ok(Default::default()));
-                }
-                block_in_place(|| {
-                    let posted = attempt(&mut state.rows, |rows| post(rows, &run))?;
-                    Ok(posted.map(|posted| self.note_posting(state, posted, trust)))
-                })
-            });
-            match posting.await {
-                Ok(Ok(posted)) => break posted,
-                Ok(Err(stop)) => return Ok(Err(stop)),
-                Err(wanted) => {
-                    fetched = Some(Fetched::from(&self.database, self.lag().saved, wanted).await?)
-                }
+        ledger.contacts = fetching::contacts(&self.database, ledger.extract()).await?;
+        let (reply, posted) = oneshot::channel();
+        self.send(Input::Ledger(
+            ledger.into(),
+            courier::Poster { trust, reply },
+        ));
+        match posted.await.expect("no posting panics") {
+            Ok(addresses) => Ok(Ok(addresses)),
+            Err(Unposted::Moved) => Ok(Ok(Vec::new())),
+            Err(Unposted::Stopped(stop)) => Ok(Err(stop)),
+            Err(Unposted::Failed) => {
+                self.database.guard().check()?;
+                Err(DatabaseError::Told(
+                    self.explain(Unanswered::Failed).message,
+                ))
             }
-        };
-        if !details.is_empty() {
-            let are_kept = details::are_all_kept(&self.database, details).await;
-            self.change(|state| state.note_details(matches!(are_kept, Ok(true))))
-                .await;
         }
-        Ok(Ok(addresses))
+    }
+}
+
+impl Drop for WorkingSet {
+    fn drop(&mut self) {
+        self.send(Input::End);
+    }
+}
+
+/// What it returns is an error if the thread has panicked.
+fn spawn_thread(name: &str, work: impl FnOnce() + Send + 'static) -> oneshot::Receiver<()> {
+    let ((ended, end), runtime) = (oneshot::channel(), tokio::runtime::Handle::current());
+    let spawned = std::thread::Builder::new()
+        .name(name.into())
+        .spawn(move || {
+            let _runtime = runtime.enter();
+            work();
+            let _ = ended.send(());
+        });
+    spawned.expect("a process can have a few threads");
+    end
+}
+
+struct Looking<F, T> {
+    find: F,
+    found: Option<T>,
+    reply: oneshot::Sender<std::result::Result<T, Unanswered>>,
+}
+
+impl<F: FnMut(&mut Rows) -> T + Send, T: Send> Look for Looking<F, T> {
+    fn run(&mut self, rows: &mut Rows) {
+        self.found = Some((self.find)(rows));
     }
 
-    /// Returns the new addresses, and the hashes of the new details.
-    fn note_posting(
-        &self,
-        state: &mut State,
-        posted: Posted,
-        trust: Option<&Trust>,
-    ) -> (Vec<Address>, BTreeSet<Hash>) {
-        let Unsaved {
-            head,
-            changes,
-            posted,
-            ..
-        } = state.note_posting(posted, trust.cloned());
-        self.news.add(head, posted, changes);
-        let addresses = changes.addresses.changes().filter_map(|it| it.row.cloned());
-        let (addresses, details) = (addresses.collect(), details::new_in(&changes.customers));
-        if !details.is_empty() {
-            state.new_details = u64::MAX;
-        }
-        (addresses, details)
+    fn end(self: Box<Self>, read: std::result::Result<(), Unanswered>) {
+        let Looking { found, reply, .. } = *self;
+        let _ = reply.send(read.map(|()| found.expect("a read runs each look")));
+    }
+}
+
+struct Watching(oneshot::Sender<std::result::Result<Outcome, Unanswered>>);
+
+impl Asker for Watching {
+    fn is_waiting(&self) -> bool {
+        !self.0.is_closed()
+    }
+
+    fn end(self: Box<Self>, outcome: std::result::Result<Outcome, Unanswered>) {
+        let _ = self.0.send(outcome);
     }
 }
