@@ -237,32 +237,6 @@ pub async fn load_phones(session: &mut Session, phones: &mut Table<Phone>) -> Re
     Ok(())
 }
 
-/// The hashes of the details that a posting has given to `customers`.
-pub fn new_in(customers: &Table<Customer>) -> BTreeSet<Hash> {
-    let changes = customers
-        .changes()
-        .map(|it| [it.before, it.row].map(|it| it?.profile.details));
-    changes
-        .filter_map(|[before, after]| after.filter(|_| before != after))
-        .collect()
-}
-
-pub async fn are_all_kept(database: &Database, hashes: BTreeSet<Hash>) -> Result<bool> {
-    if hashes.is_empty() {
-        return Ok(true);
-    }
-    let mut session = database.even_if_behind().rows().await?;
-    let kept: Vec<(i64,)> = session
-        .query_by(
-            "SELECT COUNT(*)",
-            DETAILS_ID,
-            hashes.iter().collect(),
-            &format!("AND {}", Contact::KNOWS_PHONE),
-        )
-        .await?;
-    Ok(kept == [(hashes.len() as i64,)])
-}
-
 /// Deletes the details that a posting has replaced in `customers`, and notes those of the new ones that are missing.
 pub async fn follow_profiles(session: &mut Session, customers: &Table<Customer>) -> Result<()> {
     let (mut changed, mut replaced, mut new) = (Vec::new(), Vec::new(), Vec::new());
