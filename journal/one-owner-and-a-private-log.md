@@ -4,7 +4,7 @@
 tuning stopped near 10,000 orders a second ([the table](where-the-time-goes.md)). No seeded test could run the gateway's loops, which read the clock on 212 lines.
 
 The design that answers this has one thread that owns the books, a private log with one commit for each turn, an embedded store, and SQL's tables filled behind. It was argued on paper.
-This entry has what changed when it was built and simulated, as the crates `pages`, `engine` and `page-store`. **The gateway does not use them yet.**
+This entry has what changed when it was built and simulated, as the crates `pages`, `engine` and `page-store`. **The gateway now uses only the engine,** and [the rest was taken out](the-switch-to-the-engine.md). Its code is in commit `0b3c781c`.
 
 ## What differs from the design on paper
 
