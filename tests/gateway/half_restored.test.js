@@ -114,6 +114,19 @@ describe("half a database", { concurrency: 4 }, () => {
     });
   }
 
+  test("it compares no table while none is touched, and notices rows that go while the triggers are off", async (t) => {
+    const { database, goOn, waits, load } = await open(t, startPostgres);
+    const [{ comparison }] = await database.query("SELECT pg_get_functiondef('books_are_admitted'::regproc) AS comparison");
+    await load("CREATE OR REPLACE FUNCTION books_are_admitted() RETURNS boolean LANGUAGE sql AS 'SELECT false'; ANALYZE");
+    const holdToIt = await goOn();
+    await load(comparison);
+    const rows = await dump(database, "--data-only", "--disable-triggers", "--table", "posted_reviews");
+    await load("BEGIN; ALTER TABLE posted_reviews DISABLE TRIGGER ALL; DELETE FROM posted_reviews; ALTER TABLE posted_reviews ENABLE TRIGGER ALL; COMMIT");
+    await waits(/posted_reviews/);
+    await load(rows);
+    await holdToIt();
+  });
+
   test("one table from an older backup stops the books, though it has as many rows, until they are rebuilt", async (t) => {
     const { firm, database, goOn, waits, load } = await open(t, startPostgres);
     const older = await dump(database, "--data-only", "--table", "posted_reviews");

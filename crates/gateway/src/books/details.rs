@@ -111,11 +111,17 @@ pub(super) async fn insert(
             .text("details", &it.details)
             .optional_text("phone", it.phone.as_ref());
     }
-    session
-        .upsert_columns(DETAILS_ID.table, columns, "ON CONFLICT DO NOTHING")
+    let written = session
+        .count_upserted(DETAILS_ID.table, columns, "ON CONFLICT DO NOTHING")
         .await?;
-    let kept = kept_of(session, rows.iter().map(|it| it.id).collect()).await?;
-    rows.retain(|it| kept.contains(&it.id));
+    // SQLite's trigger skips a row, and PostgreSQL's deletes it again.
+    let has_deleted = "SELECT 1 WHERE current_setting('trellis.may_have_kept_out', true) = 'on'";
+    if written < rows.len() as u64
+        || session.either(true, false) && session.finds(has_deleted).await?
+    {
+        let kept = kept_of(session, rows.iter().map(|it| it.id).collect()).await?;
+        rows.retain(|it| kept.contains(&it.id));
+    }
     Ok(rows.into_iter().map(Spared::Details).collect())
 }
 

@@ -1,11 +1,14 @@
 //! What can go wrong with the books' database.
 
 use sqlx::migrate::MigrateError;
+use sqlx::postgres::PgDatabaseError;
 use sqlx::sqlite::SqliteError;
 
 /// A broken connection, a standby that is still read-only, a conflict, a full disk or too many clients, a lock, a server
 /// that is starting or stopping, an error of its system, and a database or a table that a restore has yet to make.
 const PASSING_SQLSTATES: [&str; 9] = ["08", "25", "40", "53", "55", "57", "58", "3D000", "42P01"];
+/// Where PostgreSQL finds that a twin's migration has changed the columns of a prepared statement.
+const OUTDATED_STATEMENT: &str = "RevalidateCachedQuery";
 /// Busy, locked, out of memory, an error of the disk, a full disk, and a race for a lock.
 const PASSING_SQLITE_CODES: [u16; 6] = [5, 6, 7, 10, 13, 15];
 const TLS_HINT: &str = "; a server on another machine must show a certificate for its name. Add ?sslrootcert=FILE to the \
@@ -19,8 +22,8 @@ const RIGHTS_HINT: &str = "; the gateway's user must own the books' tables or be
     CREATE on their schema and SELECT on pg_stat_activity, pg_settings, pg_trigger and pg_index. See \"Rights\" in docs/gateway/running.md";
 const FILE_HINT: &str = "; stop the gateway, delete the files beside it whose names end in -wal and -shm, and then copy a \
     backup over it. See docs/gateway/restores.md";
-/// What `books_must_be_admitted` raises, a missing table, and a missing function.
-const UNADMITTED_SQLSTATES: [&str; 3] = ["55T01", "42P01", "42883"];
+/// What `books_must_be_admitted` raises, and a missing table, function or column.
+const UNADMITTED_SQLSTATES: [&str; 4] = ["55T01", "42P01", "42883", "42703"];
 const INSUFFICIENT_PRIVILEGE: &str = "42501";
 const SQLITE_CORRUPT: &str = "11";
 const SQLITE_NOT_A_DATABASE: &str = "26";
@@ -141,6 +144,8 @@ impl DatabaseError {
                     PASSING_SQLSTATES
                         .iter()
                         .any(|class| code.starts_with(class))
+                        || (error.try_downcast_ref::<PgDatabaseError>())
+                            .is_some_and(|it| it.routine() == Some(OUTDATED_STATEMENT))
                 }
             }
             Self::Driver(

@@ -41,15 +41,18 @@ where
 pub trait Driver: Connection + 'static {
     /// How long a connection that was idle has to begin a transaction, before a new one is made.
     const BEGIN_TIME: Duration;
+    /// Gives a row if all transactions of a connection have the same session, so that prepared statements last.
+    const HAS_OWN_SESSION: &str;
 
     /// Runs several statements in one round trip. Returns the text in the last row that any gave.
     fn script(&mut self, sql: &str) -> impl Future<Output = sqlx::Result<Option<String>>> + Send;
 }
 
 macro_rules! driver {
-    ($connection:ty, $begin_time:expr) => {
+    ($connection:ty, $begin_time:expr, $has_own_session:expr) => {
         impl Driver for $connection {
             const BEGIN_TIME: Duration = $begin_time;
+            const HAS_OWN_SESSION: &str = $has_own_session;
 
             async fn script(&mut self, sql: &str) -> sqlx::Result<Option<String>> {
                 let rows =
@@ -59,11 +62,18 @@ macro_rules! driver {
         }
     };
 }
-driver!(PgConnection, Duration::from_secs(2));
-driver!(SqliteConnection, WAIT_TIME);
+driver!(PgConnection, Duration::from_secs(2), LOGIN_WAS_OURS);
+driver!(SqliteConnection, WAIT_TIME, "SELECT ''");
 
-/// A connection, and its server's name.
-type Named<C> = (C, String);
+/// sqlx sends these settings with its login. A pooler logs in by itself, and then sets them or passes over them.
+const LOGIN_WAS_OURS: &str = "SELECT '' FROM pg_settings
+    WHERE name IN ('DateStyle', 'TimeZone', 'extra_float_digits') AND source = 'client' HAVING COUNT(*) = 3";
+
+struct Named<C> {
+    connection: C,
+    server: String,
+    has_own_session: bool,
+}
 
 /// The hosts of one database, and the connections that are idle. All of its pools share those, so that none keeps a connection
 /// that another needs.
@@ -100,7 +110,7 @@ impl<C: Driver> Hosts<C> {
         while let Some(attempt) = attempts.next().await {
             match attempt {
                 Ok((place, named)) => {
-                    self.primary.send_replace((place, named.1.clone()));
+                    self.primary.send_replace((place, named.server.clone()));
                     return Ok(named);
                 }
                 // That says nothing of why the primary has failed.
@@ -138,7 +148,7 @@ impl<C: Driver> Hosts<C> {
                 // Unless another primary has been found meanwhile.
                 hosts.primary.send_modify(|primary| {
                     if *primary == last {
-                        *primary = (place, named.1.clone());
+                        *primary = (place, named.server.clone());
                     }
                 });
                 hosts.give_back(named);
@@ -149,8 +159,12 @@ impl<C: Driver> Hosts<C> {
 
     async fn log_in(self: Arc<Self>, place: usize) -> Result<Named<C>> {
         let mut connection = C::connect_with(&self.options[place]).await?;
-        let name = connection.script(&self.greeting).await?;
-        Ok((connection, name.ok_or(DatabaseError::ReadOnly)?))
+        let server = connection.script(&self.greeting).await?;
+        Ok(Named {
+            server: server.ok_or(DatabaseError::ReadOnly)?,
+            has_own_session: connection.script(C::HAS_OWN_SESSION).await?.is_some(),
+            connection,
+        })
     }
 
     /// A new connection, or one that has become idle if the server has no room for that.
@@ -186,7 +200,7 @@ impl<C: Driver> Hosts<C> {
 
     fn take_idle(&self) -> Option<Named<C>> {
         let (mut idle, primary) = (self.idle.lock(), self.primary.borrow());
-        idle.retain(|(_, server)| *server == primary.1);
+        idle.retain(|it| it.server == primary.1);
         idle.pop()
     }
 
@@ -215,21 +229,20 @@ impl<C: Driver> Pool<C> {
         let place = place
             .map_err(|_| DatabaseError::Silent)?
             .expect("it is never closed");
-        let link = |(connection, server)| Link {
+        let link = |named| Link {
             hosts: self.hosts.clone(),
-            held: Some((connection, place)),
-            server,
+            held: Some((named, place)),
             state: State::InTransaction,
         };
         if let Some(mut idle) = self.hosts.take_idle() {
-            match in_time(C::BEGIN_TIME, idle.0.script(begin)).await {
+            match in_time(C::BEGIN_TIME, idle.connection.script(begin)).await {
                 Ok(given) => return Ok((link(idle), given)),
                 // Whatever has broken it has probably broken the rest.
                 Err(_) => self.hosts.idle.lock().clear(),
             }
         }
         let mut new = self.hosts.connect_or_share().await?;
-        let given = in_time(WAIT_TIME, new.0.script(begin)).await?;
+        let given = in_time(WAIT_TIME, new.connection.script(begin)).await?;
         Ok((link(new), given))
     }
 }
@@ -244,19 +257,27 @@ enum State {
 /// A connection from a pool. A transaction that is open when it is dropped is rolled back.
 pub struct Link<C: Driver> {
     hosts: Arc<Hosts<C>>,
-    held: Option<(C, OwnedSemaphorePermit)>,
-    server: String,
+    held: Option<(Named<C>, OwnedSemaphorePermit)>,
     state: State,
 }
 
 impl<C: Driver> Link<C> {
     pub fn connection(&mut self) -> &mut C {
-        &mut self.held.as_mut().expect("only dropping takes it").0
+        let (named, _) = self.held.as_mut().expect("only dropping takes it");
+        &mut named.connection
+    }
+
+    fn named(&self) -> &Named<C> {
+        &self.held.as_ref().expect("only dropping takes it").0
+    }
+
+    pub fn has_own_session(&self) -> bool {
+        self.named().has_own_session
     }
 
     /// Ends at the `limit`, or once another server has become the primary.
     pub fn patience(&self, limit: Duration) -> impl Future<Output = ()> + use<C> {
-        let (mut primary, server) = (self.hosts.primary.subscribe(), self.server.clone());
+        let (mut primary, server) = (self.hosts.primary.subscribe(), self.named().server.clone());
         async move { _ = timeout(limit, primary.wait_for(|it| it.1 != server)).await }
     }
 
@@ -303,17 +324,17 @@ impl<C: Driver> Link<C> {
 
 impl<C: Driver> Drop for Link<C> {
     fn drop(&mut self) {
-        let (mut connection, place) = self.held.take().expect("only dropping takes it");
-        let (hosts, server) = (self.hosts.clone(), std::mem::take(&mut self.server));
+        let (mut named, place) = self.held.take().expect("only dropping takes it");
+        let hosts = self.hosts.clone();
         match self.state {
             State::Unusable => {}
-            State::Idle => hosts.give_back((connection, server)),
+            State::Idle => hosts.give_back(named),
             State::InTransaction => drop(tokio::spawn(async move {
-                if in_time(C::BEGIN_TIME, connection.script("ROLLBACK"))
+                if in_time(C::BEGIN_TIME, named.connection.script("ROLLBACK"))
                     .await
                     .is_ok()
                 {
-                    hosts.give_back((connection, server));
+                    hosts.give_back(named);
                 }
                 drop(place);
             })),

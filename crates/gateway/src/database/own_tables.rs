@@ -7,7 +7,8 @@ use super::tallies;
 
 /// The comment on each table that a migration may drop.
 const MARK: &str = "Trellis keeps this table";
-const FUNCTIONS: &str = "books_are_admitted books_must_be_admitted books_tally books_keep_erased";
+const FUNCTIONS: &str =
+    "books_are_admitted books_must_be_admitted books_digest books_tally books_keep_erased";
 
 /// With the migration that makes each. The older ones are never dropped or taken over.
 fn droppable() -> impl Iterator<Item = (i64, &'static str)> {
@@ -41,7 +42,7 @@ pub async fn mark(session: &mut Session) -> Result<()> {
 /// Where that is not allowed, it all stays this user's.
 pub async fn hand_over(session: &mut Session) -> Result<()> {
     let tables = droppable().map(|(_, name)| format!("TABLE {name}"));
-    let functions = FUNCTIONS.split(' ').map(|it| format!("FUNCTION {it}()"));
+    let functions = FUNCTIONS.split(' ').map(|it| format!("FUNCTION {it}"));
     let give = |it| format!("EXECUTE 'ALTER {it} OWNER TO ' || keeper::text;");
     let steps = String::from_iter(tables.chain(functions).map(give));
     let sql = format!(

@@ -1,9 +1,9 @@
 //! The books' tables: bringing them up to date, and finding out whether a database has all of them, with all their rows.
 
 use super::error::{DatabaseError, Result};
-use super::own_tables;
 use super::session::Session;
 use super::tallies::{self, Tallied};
+use super::{guard, own_tables};
 
 /// The last migration of the first release with accounts.
 const OLDEST_VERSION: i64 = 1060;
@@ -39,6 +39,7 @@ impl Session {
         }
         self.apply(self.migrations()).await?;
         if is_postgres {
+            guard::make_function(self).await?;
             own_tables::mark(self).await?;
             own_tables::hand_over(self).await?;
         }
@@ -59,6 +60,7 @@ impl Session {
             |it: &&str| it.contains("CREATE OR REPLACE FUNCTION") || it.contains("CREATE TRIGGER");
         let sql = Vec::from_iter(paragraphs.filter(makes_one)).join("\n");
         self.script(&sql).await?;
+        guard::make_function(self).await?;
         own_tables::hand_over(self).await?;
         tallies::begin_missing(self).await
     }

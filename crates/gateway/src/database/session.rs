@@ -217,7 +217,10 @@ impl Session {
 
     /// `sql` must be made of this program's own text. Whatever comes from outside goes in `params`.
     pub async fn query<T: Row>(&mut self, sql: &str, params: Vec<Param>) -> Result<Vec<T>> {
-        let is_kept = self.keeps_statements();
+        // The best plan for a search depends on what is sought. The planner sees nothing of a list.
+        let is_single = |it: &Param| matches!(it, Param::Integer(_) | Param::Text(_));
+        let is_search = sql.starts_with("SELECT") && params.iter().any(is_single);
+        let is_kept = self.keeps_statements() && self.either(!is_search, true);
         on_either!(&mut self.link, link => {
             let mut query = sqlx::query_as(AssertSqlSafe(sql)).persistent(is_kept);
             for param in params {
@@ -365,14 +368,25 @@ impl Session {
         rows: Columns,
         conflict: &str,
     ) -> Result<()> {
+        self.count_upserted(table, rows, conflict).await.map(drop)
+    }
+
+    /// The same, which returns how many rows it has written.
+    pub async fn count_upserted(
+        &mut self,
+        table: &str,
+        rows: Columns,
+        conflict: &str,
+    ) -> Result<u64> {
         let insert = format!("INSERT INTO {table} ({})", rows.names());
-        let is_kept = self.keeps_statements();
+        let (is_kept, mut written) = (self.keeps_statements(), 0);
         macro_rules! send {
             ($link:ident, $sources:expr) => {
                 for (source, arguments) in $sources.map_err(sqlx::Error::Encode)? {
                     let sql = AssertSqlSafe(format!("{insert} {source} {conflict}"));
                     let query = sqlx::query_with(sql, arguments).persistent(is_kept);
-                    guarded!($link, self.time_limit, query.execute($link.connection()))?;
+                    let done = guarded!($link, self.time_limit, query.execute($link.connection()))?;
+                    written += done.rows_affected();
                 }
             };
         }
@@ -380,7 +394,7 @@ impl Session {
             Either::Postgres(link) => send!(link, rows.for_postgres()),
             Either::Sqlite(link) => send!(link, rows.for_sqlite()),
         }
-        Ok(())
+        Ok(written)
     }
 
     /// Commits, empties SQLite's log, and begins again. Returns false if a reader still needs the log. Writers wait meanwhile, so
@@ -392,9 +406,12 @@ impl Session {
         Ok(self.one::<(i64,)>(sql, vec![]).await? == (0,))
     }
 
-    /// A pooler would not keep a prepared statement from one transaction to the next.
+    /// A pooler would not keep a prepared statement from one transaction to the next. And reports are planned by other settings.
     fn keeps_statements(&self) -> bool {
-        self.either(false, true)
+        match &self.link {
+            Either::Postgres(link) => link.has_own_session() && self.time_limit < REPORT_TIME,
+            Either::Sqlite(_) => true,
+        }
     }
 
     /// For one whose script has ended its transaction.
