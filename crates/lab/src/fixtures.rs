@@ -17,6 +17,7 @@ pub fn setting(workload: &str) -> Setting {
         old_program: None,
         node_program: None,
         gateway_program: None,
+        database: Vec::new(),
         network: "small.toml".into(),
         workload: "test.toml".into(),
         scale: Scale::default(),

@@ -56,6 +56,10 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     #[serde(default)]
     pub gateway_program: Option<PathBuf>,
+    /// Gives that firm's gateways an empty database that you run, such as m01=postgres://trellis@db1/postgres?sslmode=disable
+    #[arg(long, value_name = "FIRM=URL")]
+    #[serde(default)]
+    pub database: Vec<String>,
     /// Replaces the workload's seed
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,

@@ -21,7 +21,7 @@ pub use self::postgres::Installation;
 pub use self::relay::Weather;
 
 use self::gateway::Gateway;
-use self::postgres::{Database, ROLES};
+use self::postgres::Database;
 use self::program::Server;
 use self::relay::Relay;
 use super::terms::{Firm, SCREENING_PATH, WEBHOOK_SECRET, desk_customer};
@@ -59,7 +59,7 @@ pub struct Ground<'a> {
 impl Premises {
     /// Each with its role.
     pub fn servers(&self) -> impl Iterator<Item = (&str, &Mutex<Server>)> {
-        let databases = ROLES.into_iter().zip(&self.database.servers);
+        let databases = self.database.servers();
         let gateways = self.gateways.iter().map(|it| &it.server);
         GATEWAY_ROLES.into_iter().zip(gateways).chain(databases)
     }
@@ -83,6 +83,7 @@ impl Ground<'_> {
         let database = Database::start(
             self.postgres.clone(),
             self.setting.database_ports(firm.into()),
+            self.database_elsewhere(firm),
             &self.gateways.postgres,
             &self.folder.join(name),
             &self.logs.join(name),
@@ -168,7 +169,16 @@ impl Ground<'_> {
         format!("{scheme}://{address}")
     }
 
+    fn database_elsewhere(&self, firm: Firm) -> Option<String> {
+        let name = &self.gateways.firms[usize::from(firm)].name;
+        let mut given = self.setting.plan.options.database.iter();
+        given.find_map(|it| Some(it.strip_prefix(name)?.strip_prefix('=')?.into()))
+    }
+
     fn database_url(&self, firm: Firm) -> std::io::Result<String> {
+        if let Some(url) = self.database_elsewhere(firm) {
+            return Ok(url);
+        }
         let mut ports = self.setting.database_ports(firm.into());
         if let Some(round_trip) = self
             .gateways

@@ -17,7 +17,7 @@ use crate::gateways::patience::eventually;
 const VERSIONS: &str = "/usr/lib/postgresql";
 const PRIMARY: usize = 0;
 const STANDBY: usize = 1;
-pub const ROLES: [&str; 2] = ["primary", "standby"];
+const ROLES: [&str; 2] = ["primary", "standby"];
 
 /// PostgreSQL's programs on this machine.
 #[derive(Clone)]
@@ -63,7 +63,9 @@ pub struct Database {
     installation: Installation,
     /// Each by its place in [`ROLES`].
     ports: [u16; 2],
-    pub servers: [Mutex<Server>; 2],
+    /// The URL of one that the lab does not run. It then starts neither server.
+    elsewhere: Option<String>,
+    servers: [Mutex<Server>; 2],
 }
 
 impl Database {
@@ -71,6 +73,7 @@ impl Database {
     pub async fn start(
         installation: Installation,
         ports: [u16; 2],
+        elsewhere: Option<String>,
         settings: &BTreeMap<String, String>,
         data: &Path,
         log: &Path,
@@ -78,10 +81,11 @@ impl Database {
         let database = Database {
             installation,
             ports,
+            elsewhere,
             // It writes nothing more, as if killed, but leaves no children and no shared memory behind.
             servers: ROLES.map(|_| Mutex::new(Server::killed_by(Signal::QUIT))),
         };
-        for (place, role) in ROLES.into_iter().enumerate() {
+        for (place, (role, _)) in database.servers().enumerate() {
             let data = format!("{}-{role}", data.display());
             database.make_folder(place, &data).await?;
             let port = ports[place].to_string();
@@ -94,6 +98,12 @@ impl Database {
             answers.await.with_context(|| format!("see {log}"))?;
         }
         Ok(database)
+    }
+
+    /// Each with its role.
+    pub fn servers(&self) -> impl Iterator<Item = (&str, &Mutex<Server>)> {
+        let servers = ROLES.into_iter().zip(&self.servers);
+        servers.filter(|_| self.elsewhere.is_none())
     }
 
     async fn make_folder(&self, place: usize, data: &str) -> anyhow::Result<()> {
@@ -129,10 +139,11 @@ impl Database {
     /// Asks whichever server can be written to. Each row is a line, with `|` between its cells.
     pub async fn query(&self, sql: &str) -> anyhow::Result<String> {
         let url = Database::url(self.ports) + "?target_session_attrs=read-write";
-        self.psql(&url, sql).await
+        self.psql(self.elsewhere.as_ref().unwrap_or(&url), sql).await
     }
 
     async fn ask(&self, place: usize, sql: &str) -> anyhow::Result<String> {
+        ensure!(self.elsewhere.is_none(), "the lab cannot strike a database that it does not run");
         self.psql(&self.url_of(place), sql).await
     }
 
@@ -145,6 +156,9 @@ impl Database {
     pub async fn come_to_rest(&self) -> anyhow::Result<()> {
         self.query("VACUUM ANALYZE").await?;
         self.query("CHECKPOINT").await?;
+        if self.elsewhere.is_some() {
+            return Ok(());
+        }
         let written = self.query("SELECT pg_current_wal_lsn()").await?;
         let has_it = format!("SELECT pg_last_wal_replay_lsn() >= '{}'", written.trim());
         eventually(|| async {
