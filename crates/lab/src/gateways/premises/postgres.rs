@@ -139,11 +139,15 @@ impl Database {
     /// Asks whichever server can be written to. Each row is a line, with `|` between its cells.
     pub async fn query(&self, sql: &str) -> anyhow::Result<String> {
         let url = Database::url(self.ports) + "?target_session_attrs=read-write";
-        self.psql(self.elsewhere.as_ref().unwrap_or(&url), sql).await
+        self.psql(self.elsewhere.as_ref().unwrap_or(&url), sql)
+            .await
     }
 
     async fn ask(&self, place: usize, sql: &str) -> anyhow::Result<String> {
-        ensure!(self.elsewhere.is_none(), "the lab cannot strike a database that it does not run");
+        ensure!(
+            self.elsewhere.is_none(),
+            "the lab cannot strike a database that it does not run"
+        );
         self.psql(&self.url_of(place), sql).await
     }
 
