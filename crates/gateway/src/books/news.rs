@@ -24,8 +24,8 @@ pub struct News {
     pub events: Events,
     /// The credits, by their places.
     entries: HashMap<u32, Entry>,
-    answers: HashMap<Id, Answered>,
-    received: HashMap<Id, Received>,
+    pub answers: HashMap<Id, Answered>,
+    pub received: HashMap<Id, Received>,
 }
 
 /// Consecutive ledgers, by their numbers. One without events has no news.
@@ -82,6 +82,21 @@ impl LatestNews {
 
     pub fn of(&self, ledger: u64) -> Option<Arc<News>> {
         self.0.lock().iter().find(|it| it.0 == ledger)?.1.clone()
+    }
+
+    /// That of the ledgers after `first` up to `last`, if memory has them all.
+    pub fn between(&self, first: u64, last: u64) -> Option<Vec<Arc<News>>> {
+        let latest = self.0.lock();
+        let found = latest.iter().filter(|it| first < it.0 && it.0 <= last);
+        (found.clone().count() as u64 == last.checked_sub(first)?)
+            .then(|| found.filter_map(|it| it.1.clone()).collect())
+    }
+
+    /// The same, for as many of them as memory has.
+    pub fn among(&self, first: u64, last: u64) -> Vec<Arc<News>> {
+        let latest = self.0.lock();
+        let found = latest.iter().filter(|it| first < it.0 && it.0 <= last);
+        found.filter_map(|it| it.1.clone()).collect()
     }
 
     /// That of the ledgers after `saved`, if memory has it from the first of them on.

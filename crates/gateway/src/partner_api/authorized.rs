@@ -9,67 +9,91 @@ use trellis_books::{AUTHORIZATION_MS, Id};
 use trellis_ledger::Hash;
 
 use crate::books::Books;
-use crate::error::Reply;
 use crate::ivms101::Person;
 
 /// By then an authorization has been used, or has lapsed.
-const MEMORY: Duration = Duration::from_millis(2 * AUTHORIZATION_MS);
-/// Beyond these, a name comes from the database, and a payment earns its partner nothing.
-const MOST: usize = 1 << 18;
+const GENERATION: Duration = Duration::from_millis(AUTHORIZATION_MS + 1_000);
+/// In one generation. Beyond these, a name comes from the database, and a payment earns its partner nothing.
+const MOST: usize = 1 << 17;
 
-/// By the hash of their details.
 #[derive(Default)]
-pub struct Authorized(Mutex<HashMap<Hash, Remittance>>);
+pub struct Authorized(Mutex<Generations>);
+
+/// By their references.
+#[derive(Default)]
+struct Generations {
+    newer: HashMap<Id, Remittance>,
+    older: HashMap<Id, Remittance>,
+    began: Option<Instant>,
+    /// The last ledger whose payments have been counted.
+    counted: u64,
+}
 
 struct Remittance {
-    reference: Id,
-    payee: Option<Box<Person>>,
-    at: Instant,
-    is_counted: bool,
+    /// The books had this ledger, and had not yet seen it authorized.
+    unpaid_at: u64,
+    /// With the hash of the details that describe it.
+    payee: Option<(Hash, Option<Box<Person>>)>,
+}
+
+impl Generations {
+    fn get(&self, reference: Id) -> Option<&Remittance> {
+        (self.newer.get(&reference)).or_else(|| self.older.get(&reference))
+    }
 }
 
 impl Authorized {
-    pub fn note(&self, details: Hash, reference: Id, payee: Option<Box<Person>>) {
-        let mut all = self.0.lock();
-        if all.len() < MOST {
-            all.entry(details).or_insert(Remittance {
-                reference,
-                payee,
-                at: Instant::now(),
-                is_counted: false,
+    /// For an authorization that has just left. The books had the ledger `unpaid_at` before it was decided.
+    pub fn note_new(&self, reference: Id, unpaid_at: u64) {
+        let newer = &mut self.0.lock().newer;
+        if newer.len() < MOST {
+            newer.entry(reference).or_insert(Remittance {
+                unpaid_at,
+                payee: None,
             });
         }
     }
 
-    /// The payee that those details describe.
-    pub fn payee(&self, details: Hash) -> Option<Box<Person>> {
-        self.0.lock().get(&details)?.payee.clone()
+    pub fn note_payee(&self, reference: Id, details: Hash, payee: Option<Box<Person>>) {
+        if let Some(it) = self.0.lock().newer.get_mut(&reference) {
+            it.payee = Some((details, payee));
+        }
     }
 
-    /// How many more each partner has paid since the last call. Forgets the old ones.
-    pub async fn count_paid(&self, books: &Books) -> Reply<BTreeMap<String, u32>> {
-        let open = {
-            let mut all = self.0.lock();
-            all.retain(|_, it| it.at.elapsed() < MEMORY);
-            let open = all.iter().filter(|(_, it)| !it.is_counted);
-            Vec::from_iter(open.map(|(details, it)| (*details, it.reference)))
-        };
-        let mut counts = BTreeMap::new();
-        if open.is_empty() {
-            return Ok(counts);
+    /// A ledger by which none of them had been paid, if all are known.
+    pub fn unpaid_at(&self, references: impl Iterator<Item = Id>) -> Option<u64> {
+        let all = self.0.lock();
+        references.map(|it| Some(all.get(it)?.unpaid_at)).min()?
+    }
+
+    /// The payee that those `details` describe.
+    pub fn payee(&self, reference: Id, details: Hash) -> Option<Box<Person>> {
+        let all = self.0.lock();
+        let (_, payee) = (all.get(reference)?.payee.as_ref()).filter(|it| it.0 == details)?;
+        payee.clone()
+    }
+
+    /// How many more each partner has paid since the last call, as far as memory has the ledgers. Forgets the old ones.
+    pub fn count_paid(&self, books: &Books) -> BTreeMap<String, u32> {
+        let last = books.working.head().last.sequence;
+        let (mut counts, mut all) = (BTreeMap::<String, u32>::new(), self.0.lock());
+        let counted = std::mem::replace(&mut all.counted, last);
+        for news in books.working.news.among(counted, last) {
+            let own = (news.received.values()).filter(|it| all.get(it.reference).is_some());
+            for firm in own.map(|it| it.credit.firm.as_str()) {
+                match counts.get_mut(firm) {
+                    Some(count) => *count += 1,
+                    None => _ = counts.insert(firm.into(), 1),
+                }
+            }
         }
-        let paid = books.look(move |rows| {
-            Vec::from_iter(open.iter().filter_map(|(details, reference)| {
-                let credit = &rows.tables.received.get(reference)?.credit;
-                (credit.details == Some(*details)).then(|| (*details, credit.firm.to_string()))
-            }))
-        });
-        let paid = paid.await?;
-        let mut all = self.0.lock();
-        for (details, firm) in paid {
-            all.entry(details).and_modify(|it| it.is_counted = true);
-            *counts.entry(firm).or_default() += 1;
+        if all.began.is_none_or(|it| it.elapsed() > GENERATION) {
+            let newer = std::mem::take(&mut all.newer);
+            let oldest = std::mem::replace(&mut all.older, newer);
+            all.began = Some(Instant::now());
+            drop(all);
+            drop(oldest);
         }
-        Ok(counts)
+        counts
     }
 }

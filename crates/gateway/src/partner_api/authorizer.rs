@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
-use trellis_books::records::{Credit, Reason};
+use trellis_books::records::Reason;
 use trellis_books::{Decision, Grounds, Id, Request};
 
 use super::authorized::Authorized;
@@ -14,7 +14,7 @@ use super::issuer::Issuer;
 use super::payee::{Payees, Welcome};
 use super::present::Present;
 use super::turns::{Turn, Turns};
-use crate::books::{Books, Offered, Offers};
+use crate::books::{Books, OfferRow, Offered};
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::intake::Intake;
@@ -33,7 +33,6 @@ pub struct Authorizer {
     pub(super) intake: Intake,
     pub(super) authorized: Authorized,
     partners: Arc<Partners>,
-    offers: Offers,
     turns: Turns,
 }
 
@@ -52,7 +51,6 @@ impl Authorizer {
             intake,
             partners,
             authorized: Authorized::default(),
-            offers: Offers::new(books),
             turns: Turns::default(),
         }
     }
@@ -100,13 +98,13 @@ impl Authorizer {
             if has_more_to_ask && quote.is_none() && self.desk.check_price(path).await?.is_none() {
                 return Ok(Acceptance::PriceChanged);
             } else if is_screened {
-                self.desk.screen(trade, path, reference).await?;
+                Box::pin(self.desk.screen(trade, path, reference)).await?;
             }
         }
         let welcome = self.welcome(firm, offer, reference, present).await?;
         let credit = welcome.as_ref().map(|it| it.credit.clone());
         if let Some(credit) = &credit {
-            issuer.note_offer(offer, credit, reference, present).await?;
+            Box::pin(issuer.note_offer(offer, credit, reference, present)).await?;
         }
         let grounds = (present.grounds).given(welcome.as_ref().and_then(|it| it.premise.clone()));
         let request = Request::Authorize {
@@ -118,18 +116,17 @@ impl Authorizer {
         };
         let sent = match path.via == me && offer.quote.is_none() {
             true => {
-                self.send_at_the_present_price(request, &grounds, path)
-                    .await?
+                Box::pin(self.send_at_the_present_price(reference, request, &grounds, path)).await?
             }
             false => Some(
-                self.send(request, grounds, Instant::now() + PATIENCE)
+                self.send(reference, request, grounds, Instant::now() + PATIENCE)
                     .await?,
             ),
         };
         if let (Some(Decision::Done), Some(request)) =
             (sent, welcome.as_ref().and_then(|it| it.credit.request))
         {
-            self.books.see_out_request(request).await?;
+            Box::pin(self.books.see_out_request(request)).await?;
         }
         match (sent, welcome) {
             (None, _) => Ok(Acceptance::PriceChanged),
@@ -145,7 +142,8 @@ impl Authorizer {
     fn accept(&self, firm: &str, reference: Id, welcome: Welcome) -> Acceptance {
         let (credit, payee) = (welcome.credit, welcome.described.map(Box::new));
         if let Some(details) = credit.details {
-            self.authorized.note(details, reference, payee.clone());
+            self.authorized
+                .note_payee(reference, details, payee.clone());
         }
         // Whoever has the code of an open request can read the name already.
         match payee.is_none() || credit.request.is_some() || self.payees.naming.trusts(firm) {
@@ -157,6 +155,7 @@ impl Authorizer {
     /// `None` if the amounts are not those of the desk's price.
     async fn send_at_the_present_price(
         &self,
+        reference: Id,
         request: Request,
         grounds: &Grounds,
         path: &Path,
@@ -167,6 +166,7 @@ impl Authorizer {
                 break;
             };
             let sent = self.send(
+                reference,
                 request.clone(),
                 grounds.given([premise]),
                 deadline.unwrap_or(patience),
@@ -195,32 +195,37 @@ impl Authorizer {
             .payees
             .welcome(firm, announcement, &offer.path, reference, present)
             .await?;
-        let Credit {
-            customer, details, ..
-        } = &mut welcome.credit;
         let offered = Offered {
             particulars: &welcome.particulars,
             reference,
         };
-        let kept = self.offers.keep(
+        let row = OfferRow::new(
             welcome.as_of,
             offered,
-            customer,
+            &welcome.credit.customer,
             announcement.salt,
             offer.expires_ms,
         );
-        *details = Some(kept.await?);
+        welcome.credit.details = Some(row.hash());
+        (self.payees.record(firm, &mut welcome.disclosure, Some(row))).await?;
         Ok(Some(welcome))
     }
 
     /// It is `Done` as soon as the authorization has left. That it has left promises nothing,
     /// since the sender goes by the ledger alone.
-    async fn send(&self, request: Request, grounds: Grounds, deadline: Instant) -> Reply<Decision> {
+    async fn send(
+        &self,
+        reference: Id,
+        request: Request,
+        grounds: Grounds,
+        deadline: Instant,
+    ) -> Reply<Decision> {
         let Ok(turn) = timeout_at(deadline, self.turn_for(&request)).await else {
             return Ok(Decision::Wait);
         };
         let (intake, (tell, mut told)) = (self.intake.clone(), mpsc::unbounded_channel());
         let books = self.books.clone();
+        let before = books.working.head().last.sequence;
         let deciding = tokio::spawn(async move {
             let outcome = intake.ask_telling(request, &grounds, deadline, tell).await;
             let is_authorized = outcome
@@ -232,6 +237,7 @@ impl Authorizer {
             outcome
         });
         if told.recv().await.is_some() {
+            self.authorized.note_new(reference, before);
             return Ok(Decision::Done);
         }
         Ok(deciding.await.expect("asking does not panic")?.decision)

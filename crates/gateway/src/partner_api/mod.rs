@@ -21,15 +21,18 @@ use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, FromRequest, Request, State};
 use axum::routing::post;
-use axum::{Extension, Json, Router};
-use futures_util::future::join_all;
-use serde_json::{Value, json};
-use tokio::time::{Instant, sleep, timeout};
+use axum::{Extension, Router};
+use futures_util::future::{BoxFuture, FutureExt, TryFutureExt, join_all};
+use serde::Serialize;
+use serde_json::json;
+use serde_json::value::{RawValue, to_raw_value};
+use tokio::time::{Instant, sleep, timeout_at};
 use trellis_books::{Authority, Id};
 use trellis_net::Connection;
 
 use self::allowance::{Allowance, FAILED_QUESTION_BYTES, LEAST_QUESTION_BYTES};
 pub use self::authorizer::Authorizer;
+use self::beneficiaries::Paid;
 pub use self::desk::Desk;
 pub use self::issuer::Issuer;
 pub use self::payee::Payees;
@@ -53,6 +56,8 @@ use crate::policy::InForce;
 /// So that one slow answer does not make the partner give up on the others in its message.
 const ANSWER_TIME: Duration = REPLY_TIME.saturating_sub(Duration::from_secs(1));
 const CREDITING_PAUSE: Duration = Duration::from_secs(1);
+
+type Json = Box<RawValue>;
 
 pub struct PartnerServer {
     identity: Arc<Identity>,
@@ -83,6 +88,7 @@ impl PartnerServer {
                 key: key.public(),
                 account: AccountTag::own(&authorizer.books),
                 version: VERSION,
+                has_sessions: true,
             },
             key,
             authorizer,
@@ -102,7 +108,7 @@ impl PartnerServer {
     /// Raises each partner's limits by what it has paid since the last call.
     async fn credit_payments(&self) -> Reply<()> {
         let books = &self.authorizer.books;
-        let counts = self.authorizer.authorized.count_paid(books).await?;
+        let counts = self.authorizer.authorized.count_paid(books);
         for (firm, paid) in &counts {
             self.partners.of(firm).earn(*paid);
         }
@@ -139,7 +145,7 @@ impl PartnerServer {
         Ok(allowance)
     }
 
-    async fn receive(&self, firm: &str, allowance: &Allowance, request: &Envelope) -> Reply<Value> {
+    async fn receive(&self, firm: &str, allowance: &Allowance, request: &Envelope) -> Reply<Json> {
         let message = &request.message;
         let turn = allowance.turn(message.len()).await?;
         let answer_all = async |questions: Vec<Question>, turn| {
@@ -156,42 +162,45 @@ impl PartnerServer {
             Reply::Ok(answers)
         };
         match serde_json::from_str(message).map_err(|error| ErrorCode::BadRequest.because(error))? {
-            Message::Hello => Ok(json!(self.greeting)),
-            Message::Prices { since } => Ok(json!(self.authorizer.desk.prices(since).await)),
-            Message::Prefixes => Ok(json!(self.authorizer.payees.naming.prefixes)),
-            Message::Ask(questions) => Ok(json!(answer_all(questions, turn).await?)),
+            Message::Hello => Ok(to_json(self.greeting)),
+            Message::Prices { since } => Ok(to_json(self.authorizer.desk.prices(since).await)),
+            Message::Prefixes => Ok(to_json(&self.authorizer.payees.naming.prefixes)),
+            Message::Ask(questions) => Ok(to_json(answer_all(questions, turn).await?)),
             // Only these name people, and no two are alike.
             Message::Private(text) if !allowance.heard.is_new(request.sent_ms, &text, now_ms()) => {
                 Err(ErrorCode::TryLater.because("it has had that very message before"))
             }
             Message::Private(text) => {
                 let unreadable = |error: Unreadable| ErrorCode::BadRequest.because(error);
-                let mut conversation = Conversation::answer(firm, &self.key).map_err(unreadable)?;
-                let questions = conversation.read(&text).map_err(unreadable)?;
+                let heard = Conversation::hear(firm, &self.key, &allowance.sessions, &text);
+                let (conversation, questions) = heard.map_err(unreadable)?;
                 let answers = answer_all(questions, turn).await?;
-                Ok(conversation.write(&answers).map_err(unreadable)?.into())
+                Ok(to_json(conversation.reply(&answers).map_err(unreadable)?))
             }
         }
     }
 
-    async fn answer_all(&self, firm: &str, questions: Vec<Question>) -> Reply<Vec<Reply<Value>>> {
+    async fn answer_all(&self, firm: &str, questions: Vec<Question>) -> Reply<Vec<Reply<Json>>> {
         if questions.len() > MOST_QUESTIONS {
             return Err(ErrorCode::BadRequest.because("it asks too many questions at once"));
         }
-        let books = &self.authorizer.books;
-        let awaited = questions.iter().filter_map(|it| match it {
+        let Authorizer {
+            books, authorized, ..
+        } = &self.authorizer;
+        let awaited = Vec::from_iter(questions.iter().filter_map(|it| match it {
             Question::Beneficiary { reference, id } => Some([Id(*reference), Id(*id)]),
             _ => None,
-        });
-        beneficiaries::await_any(books, firm, awaited.collect()).await?;
-        let is_alone = questions.len() == 1;
-        let answer = async |question| {
-            let late = |_| ErrorCode::TryLater.because("it could not answer in time");
-            timeout(ANSWER_TIME, self.answer(firm, question, is_alone))
-                .await
-                .map_err(late)?
+        }));
+        let answers = async {
+            let paid = &beneficiaries::await_any(books, authorized, firm, awaited).await?;
+            let (is_alone, deadline) = (questions.len() == 1, Instant::now() + ANSWER_TIME);
+            let answer = |question| async move {
+                let late = |_| ErrorCode::TryLater.because("it could not answer in time");
+                let answer = self.answer(firm, question, paid, is_alone);
+                timeout_at(deadline, answer).await.map_err(late)?
+            };
+            Ok(join_all(questions.into_iter().map(answer)).await)
         };
-        let answers = async { Ok(join_all(questions.into_iter().map(answer)).await) };
         // An error for the whole message sends the partner to this gateway's twin.
         let ready = async {
             books.check_recent(&books.working.head())?;
@@ -200,7 +209,19 @@ impl PartnerServer {
         Ok(tokio::try_join!(ready, answers)?.1)
     }
 
-    async fn answer(&self, firm: &str, question: Question, is_alone: bool) -> Reply<Value> {
+    /// Each kind has its own allocation, so a question takes only the memory that its kind needs.
+    fn answer<'a>(
+        &'a self,
+        firm: &'a str,
+        question: Question,
+        paid: &'a Paid,
+        is_alone: bool,
+    ) -> BoxFuture<'a, Reply<Json>> {
+        fn boxed<'a, T: Serialize + 'a>(
+            answer: impl Future<Output = Reply<T>> + Send + 'a,
+        ) -> BoxFuture<'a, Reply<Json>> {
+            answer.map_ok(to_json).boxed()
+        }
         let Authorizer {
             payees,
             desk,
@@ -209,42 +230,65 @@ impl PartnerServer {
             authorized,
             ..
         } = &self.authorizer;
-        let came = Instant::now();
-        let grounds = &grounds(Authority::Partner(to_text("a firm", firm)?));
-        let present = &Present {
-            intake,
-            grounds,
-            came,
+        let now = move || {
+            Reply::Ok((
+                Instant::now(),
+                grounds(Authority::Partner(to_text("a firm", firm)?)),
+            ))
         };
-        Ok(match question {
+        match question {
             Question::LookUp { payee, sender } => {
-                json!(payees.look_up(firm, &payee, sender).await?)
+                boxed(async move { payees.look_up(firm, &payee, sender).await })
             }
             Question::Find { phone, sender } => {
-                json!(payees.naming.find(firm, &phone, sender).await?)
+                boxed(async move { payees.naming.find(firm, &phone, sender).await })
             }
-            Question::Scan(request) => json!(payees.scan(firm, Id(request)).await?),
-            Question::Reserve => json!(self.issuer.reserve()?),
-            Question::Treasury(notice) => json!(self.issuer.hear(firm, &notice).await?),
-            Question::Quote(wanted) => json!(desk.quote(firm, wanted, present).await?),
-            Question::Offer(offer) => json!(
-                self.authorizer
-                    .consider(firm, &offer, present, &self.issuer)
-                    .await?
-            ),
-            Question::Beneficiary { reference, id } => {
-                json!(beneficiaries::find(books, authorized, firm, [Id(reference), Id(id)]).await?)
+            Question::Scan(request) => boxed(payees.scan(firm, Id(request))),
+            Question::Reserve => boxed(async { self.issuer.reserve() }),
+            Question::Treasury(notice) => {
+                boxed(async move { self.issuer.hear(firm, &notice).await })
             }
-            Question::Recall(sought) if is_alone && sought.len() <= MOST_SOUGHT => {
-                self.recall(firm, &sought).await?
-            }
-            Question::Recall(_) => {
-                return Err(ErrorCode::BadRequest.because("it asks about too many remittances"));
-            }
-        })
+            Question::Quote(wanted) => boxed(async move {
+                let (came, grounds) = &now()?;
+                desk.quote(
+                    firm,
+                    wanted,
+                    &Present {
+                        intake,
+                        grounds,
+                        came: *came,
+                    },
+                )
+                .await
+            }),
+            Question::Offer(offer) => boxed(async move {
+                let (came, grounds) = &now()?;
+                let present = &Present {
+                    intake,
+                    grounds,
+                    came: *came,
+                };
+                (self
+                    .authorizer
+                    .consider(firm, &offer, present, &self.issuer))
+                .await
+            }),
+            Question::Beneficiary { reference, id } => boxed(beneficiaries::find(
+                books,
+                authorized,
+                paid,
+                [Id(reference), Id(id)],
+            )),
+            Question::Recall(sought) => boxed(async move {
+                if !is_alone || sought.len() > MOST_SOUGHT {
+                    return Err(ErrorCode::BadRequest.because("it asks about too many remittances"));
+                }
+                self.recall(firm, &sought).await
+            }),
+        }
     }
 
-    async fn recall(&self, firm: &str, sought: &[Sought]) -> Reply<Value> {
+    async fn recall(&self, firm: &str, sought: &[Sought]) -> Reply<Vec<Json>> {
         let books = &self.authorizer.books;
         let (found, mut bytes) = (books.recall_for(firm, sought).await?, 0);
         if let count @ 1.. = found.iter().flatten().count() {
@@ -253,13 +297,17 @@ impl PartnerServer {
                 .audit(&asker, "fetched the details of remittances", &detail)
                 .await?;
         }
-        let fits = |recalled: &Value| {
+        let fits = |recalled: &Json| {
             let before = bytes;
-            bytes += recalled.to_string().len();
+            bytes += recalled.get().len();
             before < RECALLED_BYTES
         };
-        Ok(found.iter().map(|it| json!(it)).take_while(fits).collect())
+        Ok(found.iter().map(to_json).take_while(fits).collect())
     }
+}
+
+fn to_json(answer: impl Serialize) -> Json {
+    to_raw_value(&answer).expect("an answer has only strings for keys")
 }
 
 async fn keep_crediting(server: Weak<PartnerServer>) {
@@ -278,7 +326,7 @@ async fn receive(
     State(server): State<Arc<PartnerServer>>,
     Extension(connection): Extension<Arc<Connection>>,
     request: Request,
-) -> Reply<Json<Envelope>> {
+) -> Reply<axum::Json<Envelope>> {
     if connection.is_strangers()
         && let Some(pass) = request.headers().get(PASS)
         && let Ok(pass) = serde_json::from_slice(pass.as_bytes())
@@ -290,7 +338,7 @@ async fn receive(
     let allowance = server.admit(&request, &connection).await?;
     let (identity, firm) = (&server.identity, &request.certificate.firm);
     let reply = server.receive(firm, &allowance, &request).await;
-    Ok(Json(identity.seal(
+    Ok(axum::Json(identity.seal(
         Context::ReplyTo(request.signature),
         &reply,
         now_ms(),

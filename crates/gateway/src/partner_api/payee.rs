@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use futures_util::future::join;
 use serde_json::{Value, json};
 use trellis_books::records::{Credit, Source};
 use trellis_books::{Id, Premise};
@@ -10,7 +11,9 @@ use trellis_books::{Id, Premise};
 use super::naming::Naming;
 use super::present::Present;
 use super::refunds::Refunds;
-use crate::books::{Admission, Asker, Books, Inquiries, Inquiry, Known, show_customer};
+use crate::books::{
+    Admission, Asker, Books, Inquiries, Inquiry, InquiryRow, Known, OfferRow, Offers, show_customer,
+};
 use crate::clock::now_ms;
 use crate::config::Remittances;
 use crate::error::{ApiError, ErrorCode, Reply};
@@ -30,6 +33,7 @@ pub struct Payees {
     inquiries: ByPartner<Inquiries>,
     webhooks: Option<Arc<Webhooks>>,
     refunds: Refunds,
+    offers: Offers,
     pub(super) naming: Naming,
     /// The last minute in which it warned of a partner that asks about too many.
     warned: AtomicU64,
@@ -46,6 +50,15 @@ pub struct Welcome {
     pub premise: Option<Premise>,
     /// The ledger at which those were read.
     pub as_of: u64,
+    pub disclosure: Disclosure,
+}
+
+/// What must be on record before a partner hears anything of a payee.
+#[derive(Default)]
+pub struct Disclosure {
+    row: Option<InquiryRow>,
+    /// For the audit log.
+    detail: Option<Value>,
 }
 
 impl Payees {
@@ -66,6 +79,7 @@ impl Payees {
                 partners,
                 default_desk: settings.default_desk.clone(),
             },
+            offers: Offers::new(books),
             naming: Naming::new(books, settings),
             warned: AtomicU64::new(0),
         }
@@ -89,7 +103,10 @@ impl Payees {
             sender,
             ..Asker::default()
         };
-        let (Customer { id, name, .. }, _) = self.find(firm, payee, known, None, asker).await?;
+        let disclosure = &mut Disclosure::default();
+        let found = self.find(firm, payee, known, None, asker, disclosure).await;
+        self.record(firm, disclosure, None).await?;
+        let (Customer { id, name, .. }, _) = found?;
         let is_whole = name.is_some() && naming.may_name_unpaid(firm, &id).await?;
         Ok(Payee {
             masked_name: name.as_deref().map(masked),
@@ -124,7 +141,24 @@ impl Payees {
         self.books.customer(payee.as_str()).await?.ok_or_else(gone)
     }
 
-    /// A "no" stands only if the books, once they are present, have no change to the payee since it was judged.
+    /// Commits what is left of the `disclosure`, and the details of an `offer`, side by side.
+    pub async fn record(
+        &self,
+        firm: &str,
+        disclosure: &mut Disclosure,
+        offer: Option<OfferRow>,
+    ) -> Reply<()> {
+        let Disclosure { row, detail } = std::mem::take(disclosure);
+        let audit = async {
+            let Some(detail) = detail else { return Ok(()) };
+            let asker = format!("partner {firm}");
+            self.books.audit(&asker, "looked up a payee", &detail).await
+        };
+        tokio::try_join!(self.offers.keep(row, offer), audit).map(drop)
+    }
+
+    /// A "no" stands only if the books, once they are present, have no change to the payee since it was judged. The caller must
+    /// [record](Self::record) the disclosure of a "yes".
     pub async fn welcome(
         &self,
         firm: &str,
@@ -134,19 +168,24 @@ impl Payees {
         present: &Present<'_>,
     ) -> Reply<Welcome> {
         let judged_at = self.books.working.head().last.sequence;
-        let judge = || self.judge(firm, announcement, path, reference, present);
+        let judge = || async move {
+            let disclosure = &mut Disclosure::default();
+            let judged =
+                (self.judge(firm, announcement, path, reference, present, disclosure)).await;
+            self.record(firm, disclosure, None).await.and(judged)
+        };
         match judge().await {
             Err(error)
                 if error.code.reason().is_some()
                     && !announcement.is_refund
                     && !announcement.is_request =>
             {
-                present.reach().await?;
+                Box::pin(present.reach()).await?;
                 let (_, row) = (self.books)
                     .customer_row(id_or_phone(&announcement.payee)?)
                     .await?;
                 match row.is_some_and(|it| it.changed.max(it.controls_changed) > judged_at) {
-                    true => judge().await,
+                    true => Box::pin(judge()).await,
                     false => Err(error),
                 }
             }
@@ -154,6 +193,7 @@ impl Payees {
         }
     }
 
+    /// A "yes" takes the `disclosure` along.
     async fn judge(
         &self,
         firm: &str,
@@ -161,15 +201,14 @@ impl Payees {
         path: &Path,
         reference: Id,
         present: &Present<'_>,
+        disclosure: &mut Disclosure,
     ) -> Reply<Welcome> {
         let (assets, senders_id) = (self.books.assets(), Id(announcement.id));
         announcement.check()?;
         let (money, mut request) = (path.received, None);
         let (source, (customer, premise)) = if announcement.is_refund {
-            let (of, part, sender) = self
-                .refunds
-                .find_sender(firm, &announcement.payee, path, present)
-                .await?;
+            let found = (self.refunds).find_sender(firm, &announcement.payee, path, present);
+            let (of, part, sender) = Box::pin(found).await?;
             (
                 Source::Refund {
                     of,
@@ -186,7 +225,7 @@ impl Payees {
 
             (
                 Source::Remittance { senders_id },
-                (self.payee_of(firm, id).await?, None),
+                (Box::pin(self.payee_of(firm, id)).await?, None),
             )
         } else {
             let asker = Asker {
@@ -198,7 +237,7 @@ impl Payees {
             let known = self.books.known(&id_or_phone(payee)?).await?;
             (
                 Source::Remittance { senders_id },
-                self.find(firm, payee, known, Some(announcement), asker)
+                self.find(firm, payee, known, Some(announcement), asker, disclosure)
                     .await?,
             )
         };
@@ -225,8 +264,14 @@ impl Payees {
                     ivms101: particulars.ivms101.clone()
                 })
             };
-            self.check_welcome(announcement, &reference.to_string(), proposal)
-                .await?;
+            self.check_details(announcement)?;
+            if let Some(webhooks) = self.webhooks.as_ref().filter(|it| it.screens()) {
+                // The service may take seconds, for which the inquiry must count.
+                let recorded = self.record(firm, disclosure, None);
+                let screened = screen(webhooks, reference, proposal());
+                let (recorded, screened) = Box::pin(join(recorded, screened)).await;
+                recorded.and(screened)?;
+            }
         }
         // A refund's payee has named itself to that firm, and so has whoever hands out a request.
         let would_be_news =
@@ -251,36 +296,17 @@ impl Payees {
             particulars,
             described: known.filter(|_| announcement.beneficiary.is_none()),
             premise,
+            disclosure: std::mem::take(disclosure),
         })
     }
 
-    /// Refusing a remittance here spares a refund, but decides nothing else: the money is screened again when it
-    /// arrives, like any credit.
-    async fn check_welcome(
-        &self,
-        announcement: &Announcement,
-        reference: &str,
-        proposal: impl FnOnce() -> Value,
-    ) -> Reply<()> {
-        if let Some(missing) = self
-            .required_details
-            .iter()
-            .find(|name| !has_detail(announcement, name))
-        {
-            return Err(ErrorCode::Declined.because(format!("it needs the detail {missing}")));
-        }
-        let Some(webhooks) = self.webhooks.as_ref().filter(|webhooks| webhooks.screens()) else {
-            return Ok(());
-        };
-        let answer = webhooks
-            .screen("remittance.proposed", reference, proposal())
-            .await;
-        match answer.map(|answer| answer.verdict) {
-            Some(Verdict::Allow | Verdict::Hold) => Ok(()),
-            Some(Verdict::Refuse) => {
-                Err(ErrorCode::Declined.because("it does not take this remittance"))
+    fn check_details(&self, announcement: &Announcement) -> Reply<()> {
+        let mut required = self.required_details.iter();
+        match required.find(|name| !has_detail(announcement, name)) {
+            Some(missing) => {
+                Err(ErrorCode::Declined.because(format!("it needs the detail {missing}")))
             }
-            None => Err(ErrorCode::TryLater.because("it cannot screen remittances now")),
+            None => Ok(()),
         }
     }
 
@@ -291,6 +317,7 @@ impl Payees {
         known: Known,
         announcement: Option<&Announcement>,
         asker: Asker,
+        disclosure: &mut Disclosure,
     ) -> Reply<(Customer, Option<Premise>)> {
         let inquiries = self.inquiries.of(firm);
         let token = announcement.and_then(|it| it.payee_token.as_ref());
@@ -301,12 +328,12 @@ impl Payees {
             payee: payee.into(),
             customer: known.row.as_ref().map(|row| row.profile.id.to_string()),
         };
-        let detail = json!(inquiry);
+        let detail = self.books.has_compliance().then(|| json!(inquiry));
         let limit = match asker.is_payout {
             true => "unpaid_payout_payees_per_day",
             false => "unpaid_payees_per_day",
         };
-        let admission = inquiries.record(inquiry, asker).await?;
+        let (admission, row) = inquiries.admit(inquiry, asker).await?;
         // The look-up that gave a token has been counted, and has shown that this is a customer.
         if admission == Admission::Later {
             return Err(ErrorCode::TryLater.because("this firm has too many offers under way"));
@@ -321,9 +348,7 @@ impl Payees {
             return Err(ErrorCode::TooManyLookUps.because(format!(
                 "this sender or this firm has named too many payees that were not paid; wait for up to a day, or ask it to raise {limit}")));
         }
-        self.books
-            .audit(&format!("partner {firm}"), "looked up a payee", &detail)
-            .await?;
+        *disclosure = Disclosure { row, detail };
         match (known.row, known.contact) {
             (None, _) => {
                 Err(ErrorCode::UnknownPayee.because(format!("it has no customer {payee}")))
@@ -334,7 +359,7 @@ impl Payees {
             }
             (Some(row), contact) => {
                 if let Some(held_ms) = announcement.and_then(|it| it.held_ms)
-                    && self.books.contact_since_ms(&row.profile).await? > held_ms
+                    && Box::pin(self.books.contact_since_ms(&row.profile)).await? > held_ms
                 {
                     return Err(ErrorCode::Declined.because(format!("{payee} may have changed hands since the order was held: its holder's number or name has been changed, or sent again after a loss")));
                 }
@@ -345,6 +370,22 @@ impl Payees {
                 Ok((customer, Some(premise)))
             }
         }
+    }
+}
+
+/// Refusing a remittance here spares a refund, but decides nothing else: the money is screened again when it arrives, like any
+/// credit.
+async fn screen(webhooks: &Webhooks, reference: Id, proposal: Value) -> Reply<()> {
+    let reference = reference.to_string();
+    let answer = webhooks
+        .screen("remittance.proposed", &reference, proposal)
+        .await;
+    match answer.map(|answer| answer.verdict) {
+        Some(Verdict::Allow | Verdict::Hold) => Ok(()),
+        Some(Verdict::Refuse) => {
+            Err(ErrorCode::Declined.because("it does not take this remittance"))
+        }
+        None => Err(ErrorCode::TryLater.because("it cannot screen remittances now")),
     }
 }
 

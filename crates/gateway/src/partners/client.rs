@@ -23,6 +23,7 @@ use super::messages::{HOLDING_TIME, MOST_QUESTIONS, Match, Question};
 use super::offer::{Acceptance, Beneficiary, Offer};
 use super::quote::{DeskQuote, PriceList, Wanted};
 use super::treasury::{TreasuryNotice, TreasuryReport};
+use super::unpaid::release_the_unpaid;
 use crate::books::{Books, Recalled, Sought};
 use crate::door::REMITTANCES_AT_ONCE;
 use crate::error::{ApiError, ErrorCode};
@@ -40,7 +41,7 @@ const PROMPT: Lane = Lane {
     messages_at_once: 512,
     holding: Duration::ZERO,
 };
-/// For questions that wait for a ledger, which must hold up no offer. They take at most half of a partner's places.
+/// For questions that wait for a ledger, which must hold up no offer.
 const PATIENT: Lane = Lane {
     gathering: Duration::from_millis(20),
     messages_at_once: 64,
@@ -69,6 +70,8 @@ struct Lane {
 struct Asked {
     question: Json,
     is_private: bool,
+    /// The id of the remittance whose payment it waits for.
+    awaits: Option<Id>,
     answer: oneshot::Sender<Reply<Json>>,
 }
 
@@ -79,6 +82,8 @@ struct Partner {
     link: Arc<Link>,
     prompt: mpsc::Sender<Asked>,
     patient: mpsc::Sender<Asked>,
+    /// For patient questions that are asked again. Their ledger is next, and would end the wait of new ones in their message.
+    again: mpsc::Sender<Asked>,
     /// When it was last slow to accept an offer.
     slow_at: Mutex<Option<Instant>>,
 }
@@ -253,12 +258,14 @@ impl Partners {
         Id(reference): Id,
         id: [u8; 16],
     ) -> Reply<Option<Box<Person>>> {
+        let question = Question::Beneficiary { reference, id };
+        let mut answer = self.ask_in(firm, |it| &it.patient, &question).await?;
         loop {
-            if let Beneficiary::Paid(payee) = self
-                .ask(firm, &Question::Beneficiary { reference, id })
-                .await?
-            {
-                return payee.map(|it| checked(firm, it)).transpose();
+            match answer {
+                Beneficiary::Paid(payee) => return payee.map(|it| checked(firm, it)).transpose(),
+                Beneficiary::NotYet => {
+                    answer = self.ask_in(firm, |it| &it.again, &question).await?
+                }
             }
         }
     }
@@ -275,13 +282,17 @@ impl Partners {
     }
 
     async fn ask<T: DeserializeOwned>(&self, firm: &str, question: &Question) -> Reply<T> {
+        self.ask_in(firm, |it| &it.prompt, question).await
+    }
+
+    async fn ask_in<T: DeserializeOwned>(
+        &self,
+        firm: &str,
+        outbox: fn(&Partner) -> &mpsc::Sender<Asked>,
+        question: &Question,
+    ) -> Reply<T> {
         let (asked, answer) = Asked::new(question);
-        let partner = self.partner(firm).await?;
-        let outbox = match question {
-            Question::Beneficiary { .. } => &partner.patient,
-            _ => &partner.prompt,
-        };
-        let queued = outbox.try_send(asked);
+        let queued = outbox(&*self.partner(firm).await?).try_send(asked);
         queued.map_err(|_| unavailable(firm, "too many requests wait for it"))?;
         read(firm, answer).await
     }
@@ -306,7 +317,7 @@ impl Partners {
     fn connect(&self, firm: &str, urls: &[String]) -> Arc<Partner> {
         let (identity, books) = (self.identity.clone(), self.books.clone());
         let link = Arc::new(Link::new(firm, urls, identity, self.http.clone(), books));
-        let [prompt, patient] = [PROMPT, PATIENT].map(|lane| {
+        let [prompt, patient, again] = [PROMPT, PATIENT, PATIENT].map(|lane| {
             let (outbox, waiting) = mpsc::channel(WAITING_QUESTIONS);
             tokio::spawn(send_all(firm.into(), link.clone(), lane, waiting));
             outbox
@@ -317,6 +328,7 @@ impl Partners {
             link,
             prompt,
             patient,
+            again,
             slow_at: Mutex::default(),
         })
     }
@@ -333,6 +345,10 @@ impl Asked {
         let asked = Asked {
             question: to_raw_value(question).expect("a question has only strings for keys"),
             is_private: question.names_people(),
+            awaits: match question {
+                Question::Beneficiary { id, .. } => Some(Id(*id)),
+                _ => None,
+            },
             answer,
         };
         (asked, answered)
@@ -397,9 +413,9 @@ fn fill(first: Asked, waiting: &mut mpsc::Receiver<Asked>) -> (Vec<Asked>, Optio
 
 async fn send(firm: &str, link: &Link, lane: Lane, message: Vec<Asked>) {
     let is_private = message.iter().any(|it| it.is_private);
-    let (questions, askers): (Vec<_>, Vec<_>) = message
+    let (questions, mut askers): (Vec<_>, Vec<_>) = message
         .into_iter()
-        .map(|it| (it.question, it.answer))
+        .map(|it| (it.question, (it.awaits, Some(it.answer))))
         .unzip();
     let from_partner = |error: ApiError| {
         if error.code == ErrorCode::BadRequest {
@@ -407,12 +423,19 @@ async fn send(firm: &str, link: &Link, lane: Lane, message: Vec<Asked>) {
         }
         as_ours(firm, &error)
     };
-    let answers = match link.ask(questions, is_private, lane.holding).await {
+    let reply = tokio::select! {
+        biased;
+        reply = link.ask(questions, is_private, lane.holding) => reply,
+        never = release_the_unpaid(&link.books, &mut askers) => match never {},
+    };
+    let answers = match reply {
         Ok(answers) => Vec::from_iter(answers.into_iter().map(|it| it.map_err(from_partner))),
         Err(error) => vec![Err(error); askers.len()],
     };
-    for (asker, answer) in askers.into_iter().zip(answers) {
-        let _ = asker.send(answer);
+    for ((_, asker), answer) in askers.into_iter().zip(answers) {
+        if let Some(asker) = asker {
+            let _ = asker.send(answer);
+        }
     }
 }
 

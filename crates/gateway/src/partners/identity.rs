@@ -3,6 +3,7 @@
 //! The map names each firm's admin key. That key signs a certificate for the firm's gateway, and the gateway signs each
 //! request and each reply. So a URL need not be trusted, and rotating the admin key revokes every certificate.
 
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -22,6 +23,8 @@ const CERTIFICATE: Domain = Domain::new("trellis/gateway-certificate");
 const MESSAGE: Domain = Domain::new("trellis/gateway-message");
 /// How far a message's time may be from ours. It limits how long a copy can be replayed.
 pub const MAX_AGE_MS: u64 = 60_000;
+/// A sponsor can certify any number of names.
+const MOST_VERIFIED: usize = 4_096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certificate {
@@ -128,6 +131,8 @@ pub struct Identity {
     key: SecretKey,
     firm: String,
     certificate: RwLock<Certificate>,
+    /// The last that each firm has shown and that was found true, with the admin key that signed it.
+    verified: RwLock<HashMap<String, (PublicKey, Certificate)>>,
 }
 
 impl Identity {
@@ -163,6 +168,7 @@ impl Identity {
             key,
             firm: certificate.firm.clone(),
             certificate: certificate.into(),
+            verified: RwLock::default(),
         }
     }
 
@@ -206,7 +212,7 @@ impl Identity {
             message,
             signature,
         } = envelope;
-        certificate.check(&self.network, map, now_ms)?;
+        self.check_partners(certificate, map, now_ms)?;
         if !certificate.gateway_key.verifies(
             &self.digest(&certificate.firm, context, *sent_ms, message),
             signature,
@@ -217,6 +223,29 @@ impl Identity {
         } else {
             Ok(())
         }
+    }
+
+    fn check_partners(
+        &self,
+        certificate: &Certificate,
+        map: &TrustMap,
+        now_ms: u64,
+    ) -> Result<(), Impostor> {
+        let admin = map
+            .firm(sponsor_of(&certificate.firm))
+            .ok_or(Impostor::NoMember)?
+            .admin;
+        let is_known = (self.verified.read().get(&certificate.firm))
+            .is_some_and(|it| (it.0, &it.1) == (admin, certificate));
+        if !is_known || certificate.expires_ms < now_ms {
+            certificate.check(&self.network, map, now_ms)?;
+            let mut verified = self.verified.write();
+            if verified.len() >= MOST_VERIFIED {
+                verified.clear();
+            }
+            verified.insert(certificate.firm.clone(), (admin, certificate.clone()));
+        }
+        Ok(())
     }
 
     fn digest(&self, from: &str, context: Context, sent_ms: u64, message: &str) -> Hash {
@@ -307,5 +336,17 @@ mod tests {
         ] {
             assert_eq!(verdict(&envelope), Some(expected));
         }
+        // Nor does a certificate that it has believed before outlast its time, or its admin's key.
+        assert_eq!(
+            east.verify(&honest, to_east, &map, NOW + 1),
+            Err(Impostor::Expired)
+        );
+        let rotated = TrustMap {
+            firms: vec![firm("north", 3)],
+        };
+        assert_eq!(
+            east.verify(&honest, to_east, &rotated, NOW),
+            Err(Impostor::NotCertified)
+        );
     }
 }

@@ -15,7 +15,7 @@ use trellis_ledger::PublicKey;
 
 use super::identity::{Certificate, Context, Envelope, Identity, Impostor};
 use super::messages::{Greeting, HOLDING_TIME, Message, PASS, PATH, VERSION};
-use super::privacy::{Conversation, Unreadable};
+use super::privacy::{Asking, LastSession, Unreadable};
 use super::quote::PriceList;
 use crate::books::Books;
 use crate::clock::now_ms;
@@ -74,9 +74,10 @@ pub struct Link {
     answered: Mutex<Option<Instant>>,
     /// With when it was signed.
     pass: Mutex<(u64, String)>,
+    session: LastSession,
     identity: Arc<Identity>,
     http: reqwest::Client,
-    books: Arc<Books>,
+    pub(super) books: Arc<Books>,
 }
 
 /// A greeting, and what it rests on: a certificate that has not expired, from the firm's present admin key.
@@ -107,6 +108,7 @@ impl Link {
             greeting: tokio::sync::Mutex::default(),
             answered: Mutex::default(),
             pass: Mutex::default(),
+            session: LastSession::default(),
             identity,
             http,
             books,
@@ -188,11 +190,12 @@ impl Link {
             return self.insist(&Message::Ask(questions), holding).await;
         }
         let unreadable = |error: Unreadable| unavailable(&self.firm, &error.to_string());
-        let key = self.greeting().await?.key;
-        let mut conversation = Conversation::ask(self.identity.firm(), key).map_err(unreadable)?;
-        let message = Message::Private(conversation.write(&questions).map_err(unreadable)?);
-        let reply: String = self.insist(&message, holding).await?;
-        conversation.read(&reply).map_err(unreadable)
+        let greeting = self.greeting().await?;
+        let session = greeting.has_sessions.then_some(&self.session);
+        let begun = Asking::begin(self.identity.firm(), greeting.key, session, &questions);
+        let (asking, request) = begun.map_err(unreadable)?;
+        let reply: String = self.insist(&Message::Private(request), holding).await?;
+        asking.read(&reply).map_err(unreadable)
     }
 
     /// Tries again through a short outage, until the firm takes the message.

@@ -86,6 +86,9 @@ pub struct Greeting {
     pub account: AccountTag,
     #[serde(default)]
     pub version: u32,
+    /// Whether it reads the private messages of a [session](super::session).
+    #[serde(default)]
+    pub has_sessions: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

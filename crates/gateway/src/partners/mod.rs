@@ -20,7 +20,9 @@ mod messages;
 mod offer;
 mod privacy;
 mod quote;
+mod session;
 mod treasury;
+mod unpaid;
 
 pub use self::by_partner::ByPartner;
 pub use self::client::Partners;
@@ -33,4 +35,5 @@ pub use self::messages::{
 pub use self::offer::{Acceptance, AccountTag, Announcement, Beneficiary, Offer, Path};
 pub use self::privacy::{Conversation, DecryptionKey, Unreadable};
 pub use self::quote::{DeskQuote, PriceList, Wanted};
+pub use self::session::Sessions;
 pub use self::treasury::{BANK_REFERENCE, TREASURY_ORDER, TreasuryNotice, TreasuryReport};

@@ -108,10 +108,12 @@ impl Remittances {
         (order.received, order.fee) = (received.into(), fee);
         order.quote = remittance.quote.as_ref().map(|it| Id::of(it.nonce));
         plan.premises.extend(unowned);
-        let payee = self
-            .play_own_parts(&mut plan, placement, present, as_of)
-            .await?;
-        if firm == self.books.firm() {
+        let own = self.books.firm();
+        let payee = match firm == own || plan.exchange.iter().any(|it| it.desk == own) {
+            true => Box::pin(self.play_own_parts(&mut plan, placement, present, as_of)).await?,
+            false => None,
+        };
+        if firm == own {
             plan.note_described(payee.clone().map(Box::new));
         }
         let (order, told) = (&mut placement.order, plan.announcement.particulars(payee));
@@ -309,6 +311,7 @@ impl Remittances {
         let mut welcome = payees
             .welcome(own, &plan.announcement, &plan.path, reference, present)
             .await?;
+        payees.record(own, &mut welcome.disclosure, None).await?;
         plan.premises.extend(welcome.premise);
         let kept = self.books.keep_of_both(
             &welcome.credit.customer,

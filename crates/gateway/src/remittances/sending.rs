@@ -69,7 +69,9 @@ impl Remittances {
         let (from, paid) = (&remittance.request.from, remittance.price.into());
         let cleared = self.orders.clear(it, from, paid, remittance.to.clone());
         let (mut placement, sender) = match cleared.await? {
-            Cleared::Answered(answered) => return self.follow(it, *answered, course).await,
+            Cleared::Answered(answered) => {
+                return Box::pin(self.follow(it, *answered, course)).await;
+            }
             Cleared::Go(placement, sender) => (*placement, sender),
         };
         course.count(self.greet(remittance)).await?;
@@ -94,8 +96,8 @@ impl Remittances {
             }
             // Another copy of the request may have been placed first.
             Err(error) => {
-                let answered = self.orders.refuse(it, error).await?;
-                self.follow(it, answered, course).await
+                let answered = Box::pin(self.orders.refuse(it, error)).await?;
+                Box::pin(self.follow(it, answered, course)).await
             }
         }
     }
@@ -140,7 +142,7 @@ impl Remittances {
             let payment = self.books.show_payment(&answered, Some(told));
             return Ok(Some(payment.expect("it has paid")));
         }
-        self.answer(it, answered).await.map(Some)
+        Box::pin(self.answer(it, answered)).await.map(Some)
     }
 
     /// The ledger can be quicker than the answer of the payee's firm, which says who the payee is, and only one copy of the

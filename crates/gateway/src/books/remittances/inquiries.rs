@@ -3,8 +3,11 @@
 //! An answer shows whether a number is a customer's, so a partner could ask about every number in the country. What tells
 //! that from honest use is whether a payment follows. So each new payee is recorded before the partner is answered, and only so
 //! many may stay unpaid. Payouts have an allowance of their own, since a payroll can have thousands of stale numbers.
+//!
+//! An offer to a customer is the usual case, and uses up nothing unless it lapses. So a recent count in memory admits it, and its
+//! row is written with its details.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,7 +15,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::json;
 use trellis_books::rows::{Counterparty, Entry, EntryKind};
-use trellis_books::{DAY_MS, OPEN_PER_PARTNER};
+use trellis_books::{DAY_MS, OPEN_PER_PARTNER, Text};
 
 use super::rations::paid_lately;
 use crate::books::Books;
@@ -29,6 +32,8 @@ const OFFER_MS: u64 = 15_000;
 const RECOUNT_AFTER: Duration = Duration::from_millis(100);
 /// A count that has many rows to read is used for this many times as long as it took.
 const RECOUNT_FACTOR: u32 = 20;
+/// For this much longer, a count still admits offers to customers. Halfway through, one of those has it renewed.
+const SPARE_TIME: Duration = Duration::from_millis(900);
 /// As many as can be open, and as many again that are paid and not yet saved.
 const MOST_OFFERED: i64 = 2 * OPEN_PER_PARTNER as i64;
 const LAPSES_PER_MISS: i64 = 100;
@@ -57,7 +62,37 @@ pub struct Asker {
     pub sender: Option<String>,
 }
 
+/// A row of `inquiries`.
+#[derive(Serialize)]
+pub struct InquiryRow {
+    firm: String,
+    payee: String,
+    customer: Option<String>,
+    asked_ms: u64,
+    is_offer: u8,
+    is_payout: u8,
+    sender: Option<String>,
+}
+
+impl InquiryRow {
+    fn new(firm: &str, inquiry: Inquiry, asker: Asker) -> InquiryRow {
+        InquiryRow {
+            firm: firm.into(),
+            is_offer: asker.kind(&inquiry),
+            payee: inquiry.payee,
+            customer: inquiry.customer,
+            asked_ms: now_ms(),
+            is_payout: asker.is_payout.into(),
+            sender: asker.sender,
+        }
+    }
+}
+
 impl Asker {
+    fn offers_to_a_customer(&self, inquiry: &Inquiry) -> bool {
+        self.is_offer && inquiry.customer.is_some()
+    }
+
     /// The column `is_offer`: 0 for nobody, 1 for a customer who was offered money, and 2 for one who was looked up.
     fn kind(&self, inquiry: &Inquiry) -> u8 {
         match (&inquiry.customer, self.is_offer) {
@@ -69,7 +104,11 @@ impl Asker {
 }
 
 /// One partner's.
-pub struct Inquiries(Batcher<(Inquiry, Asker), Admission>);
+pub struct Inquiries {
+    firm: String,
+    counted: Arc<Mutex<Option<Counted>>>,
+    in_database: Batcher<(Inquiry, Asker), Admission>,
+}
 
 /// A partner's payees of the last day that it has not paid, either in payouts or outside them. Customers that it has only
 /// looked up are left to the limit on look-ups.
@@ -98,7 +137,8 @@ impl Unpaid {
             return Admission::Later;
         }
         if asker.is_offer || !is_customer {
-            self.count(asker.sender.clone(), 1, is_customer.into(), 0);
+            let sender = asker.sender.as_ref().filter(|_| !is_customer);
+            self.count(sender.cloned(), 1, is_customer.into(), 0);
         }
         Admission::Admitted
     }
@@ -117,6 +157,7 @@ impl Unpaid {
 #[derive(Clone)]
 struct Counted {
     until: Instant,
+    is_being_renewed: bool,
     /// Outside payouts, and in them.
     unpaid: [Unpaid; 2],
 }
@@ -124,6 +165,15 @@ struct Counted {
 impl Counted {
     fn admit(&mut self, it: &Inquiry, asker: &Asker) -> Admission {
         self.unpaid[usize::from(asker.is_payout)].admit(asker, it.customer.is_some())
+    }
+
+    /// If not, the database must decide.
+    fn admits_offer(&mut self, it: &Inquiry, asker: &Asker, now: Instant) -> bool {
+        let is_aging = now > self.until + SPARE_TIME / 2;
+        if is_aging && !std::mem::replace(&mut self.is_being_renewed, true) {
+            return false;
+        }
+        now < self.until + SPARE_TIME && self.admit(it, asker) == Admission::Admitted
     }
 
     fn admits_all(&self, asked: &[(Inquiry, Asker)]) -> bool {
@@ -147,7 +197,11 @@ impl Counted {
         let began = Instant::now();
         let unpaid = count_unpaid(session, firm).await?;
         let until = began + RECOUNT_AFTER.max(RECOUNT_FACTOR * began.elapsed());
-        let mut count = Counted { until, unpaid };
+        let mut count = Counted {
+            until,
+            is_being_renewed: false,
+            unpaid,
+        };
         count.allow(limits, 0);
         if !count.admits_all(asked) {
             count.allow(limits, paid_lately(session, firm).await?);
@@ -161,19 +215,42 @@ impl Inquiries {
         let (database, firm) = (books.database.clone(), firm.to_owned());
         let limits = limits.unpaid_payees();
         let counted = Arc::<Mutex<_>>::default();
-        Inquiries(Batcher::new(move |asked| {
-            record(
-                database.clone(),
-                firm.clone(),
-                limits,
-                counted.clone(),
-                asked,
-            )
-        }))
+        Inquiries {
+            firm: firm.clone(),
+            counted: counted.clone(),
+            in_database: Batcher::new(move |asked| {
+                record(
+                    database.clone(),
+                    firm.clone(),
+                    limits,
+                    counted.clone(),
+                    asked,
+                )
+            }),
+        }
     }
 
-    pub async fn record(&self, inquiry: Inquiry, asker: Asker) -> Reply<Admission> {
-        self.0.ask((inquiry, asker)).await
+    /// An offer to a customer that is admitted also gets its row, which must be committed before the partner is answered.
+    pub async fn admit(
+        &self,
+        inquiry: Inquiry,
+        asker: Asker,
+    ) -> Reply<(Admission, Option<InquiryRow>)> {
+        if !asker.offers_to_a_customer(&inquiry) {
+            return Ok((self.in_database.ask((inquiry, asker)).await?, None));
+        }
+        let has_room = (self.counted.lock().as_mut())
+            .is_some_and(|it| it.admits_offer(&inquiry, &asker, Instant::now()));
+        let admission = match has_room {
+            true => Admission::Admitted,
+            false => {
+                self.in_database
+                    .ask((inquiry.clone(), asker.clone()))
+                    .await?
+            }
+        };
+        let row = InquiryRow::new(&self.firm, inquiry, asker);
+        Ok((admission, (admission == Admission::Admitted).then_some(row)))
     }
 }
 
@@ -186,58 +263,61 @@ async fn record(
     asked: Vec<(Inquiry, Asker)>,
 ) -> Result<Vec<Admission>> {
     let mut session = database.as_saved().read().await?;
-    let mut known = known(&mut session, &firm, &asked).await?;
-    let mut new = Vec::new();
-    if asked.iter().any(|(it, _)| !known.contains_key(it)) {
-        let recent = counted.lock().take();
-        let recent = recent.filter(|it| Instant::now() < it.until && it.admits_all(&asked));
-        let mut count = match recent {
-            Some(recent) => recent,
-            None => Counted::anew(&mut session, &firm, limits, &asked).await?,
-        };
-        for (it, asker) in &asked {
-            known.entry(it.clone()).or_insert_with(|| {
-                let admission = count.admit(it, asker);
-                new.extend((admission == Admission::Admitted).then_some((it, asker)));
-                admission
-            });
-        }
+    let known = known(&mut session, &firm, &asked).await?;
+    let new = Vec::from_iter(asked.iter().filter(|it| !known.contains(&it.0)).cloned());
+    let will_do = (counted.lock().as_ref())
+        .is_some_and(|it| Instant::now() < it.until && (new.is_empty() || it.admits_all(&new)));
+    if !will_do {
+        let count = Counted::anew(&mut session, &firm, limits, &new).await?;
         *counted.lock() = Some(count);
     }
     drop(session);
-    if !new.is_empty() {
-        // Twins that write the same rows in two orders would wait for each other.
-        new.sort_by_key(|(it, ..)| *it);
-        let misses = new.iter().filter(|(it, ..)| it.customer.is_none());
-        let misses = Vec::from_iter(misses.map(|(_, asker)| {
-            Spared::Miss(Miss::new(
-                &firm,
-                asker.sender.clone(),
-                asker.is_payout,
-                now_ms(),
-            ))
-        }));
-        let rows = Vec::from_iter(new.into_iter().map(|(it, asker)| {
-            json!({
-                "firm": firm, "payee": it.payee, "customer": it.customer, "asked_ms": now_ms(), "paid": 0,
-                "is_offer": asker.kind(it), "is_told": 0,
-                "is_payout": u8::from(asker.is_payout), "sender": asker.sender,
-            })
-        }));
+    let (mut admissions, mut rows) = (HashMap::new(), Vec::new());
+    for (it, asker) in new {
+        let admission = *admissions.entry(it.clone()).or_insert_with(|| {
+            (counted.lock().as_mut()).map_or(Admission::Later, |count| count.admit(&it, &asker))
+        });
+        if admission == Admission::Admitted && !asker.offers_to_a_customer(&it) {
+            rows.push(InquiryRow::new(&firm, it, asker));
+        }
+    }
+    if !rows.is_empty() {
         let mut session = database.short_transaction().await?;
-        session
-            .upsert("inquiries", &rows, "ON CONFLICT DO NOTHING")
-            .await?;
+        let misses = insert(&mut session, rows).await?;
         database.commit_with_spare(session, &misses).await?;
     }
-    Ok(asked.iter().map(|(it, _)| known[it]).collect())
+    let of = |(it, _): &(Inquiry, Asker)| *admissions.get(it).unwrap_or(&Admission::Admitted);
+    Ok(asked.iter().map(of).collect())
+}
+
+/// Passes over those that are there already. Returns the misses.
+pub(super) async fn insert(
+    session: &mut Session,
+    mut rows: Vec<InquiryRow>,
+) -> Result<Vec<Spared>> {
+    fn key(it: &InquiryRow) -> (&str, &str, Option<&str>) {
+        (&it.firm, &it.payee, it.customer.as_deref())
+    }
+    // Twins that write the same rows in two orders would wait for each other.
+    rows.sort_by(|one, other| key(one).cmp(&key(other)));
+    rows.dedup_by(|one, other| key(one) == key(other));
+    // The conflict clause alone would wait for a save that is marking the row as paid.
+    let sql = "INSERT INTO inquiries (firm, payee, customer, asked_ms, paid, is_offer, is_told, is_payout, sender)
+        SELECT firm, payee, customer, asked_ms, 0, is_offer, 0, is_payout, sender FROM given WHERE (
+            SELECT 1 FROM inquiries AS known WHERE known.firm = given.firm AND known.payee = given.payee
+            AND COALESCE(known.customer, '') = COALESCE(given.customer, '')
+        ) IS NULL ON CONFLICT DO NOTHING";
+    session.execute_given("inquiries", &rows, sql).await?;
+    let misses = rows.into_iter().filter(|it| it.customer.is_none());
+    let spare = |it: InquiryRow| Miss::new(&it.firm, it.sender, it.is_payout != 0, it.asked_ms);
+    Ok(misses.map(spare).map(Spared::Miss).collect())
 }
 
 async fn known(
     session: &mut Session,
     firm: &str,
     asked: &[(Inquiry, Asker)],
-) -> Result<HashMap<Inquiry, Admission>> {
+) -> Result<HashSet<Inquiry>> {
     let given = Vec::from_iter(
         asked
             .iter()
@@ -248,7 +328,7 @@ async fn known(
     let rows: Vec<(String, Option<String>)> = session
         .query_given("inquiries", &given, sql, vec![])
         .await?;
-    let read = |(payee, customer)| (Inquiry { payee, customer }, Admission::Admitted);
+    let read = |(payee, customer)| Inquiry { payee, customer };
     Ok(rows.into_iter().map(read).collect())
 }
 
@@ -277,7 +357,12 @@ pub(super) async fn mark_paid(session: &mut Session, entries: &[Entry]) -> Resul
             }
             _ => None,
         });
-    let row = |(firm, customer)| json!({ "firm": firm, "customer": customer });
+    #[derive(Serialize)]
+    struct Paid<'a> {
+        firm: &'a Text,
+        customer: &'a Text,
+    }
+    let row = |(firm, customer)| Paid { firm, customer };
     let rows = Vec::from_iter(BTreeSet::from_iter(paid).into_iter().map(row));
     // As a join, PostgreSQL would compare each unpaid row with each given one, whenever its statistics say that none is unpaid.
     let customers = session.either(
@@ -317,6 +402,34 @@ mod tests {
         let mut ask = |is_customer| askers.each_ref().map(|it| unpaid.admit(it, is_customer));
         assert_eq!([true, true, true, false].map(&mut ask), [[Admitted; 2]; 4]);
         assert_eq!([false, true].map(&mut ask), [[Refused; 2]; 2]);
+    }
+
+    #[test]
+    fn memory_admits_an_offer_only_by_a_recent_count_that_has_room() {
+        let (until, asker) = (Instant::now(), offer(None, false));
+        let inquiry = Inquiry {
+            payee: "ann".into(),
+            customer: Some("ann".into()),
+        };
+        let admits = |most, ages_ms: &[u64]| {
+            let unpaid = [allowing(most), allowing(most)];
+            let mut count = Counted {
+                until,
+                is_being_renewed: false,
+                unpaid,
+            };
+            let at = |ms: &u64| until + Duration::from_millis(*ms);
+            Vec::from_iter(
+                ages_ms
+                    .iter()
+                    .map(|ms| count.admits_offer(&inquiry, &asker, at(ms))),
+            )
+        };
+        assert_eq!(
+            admits(1, &[0, 400, 500, 500, 899, 900]),
+            [true, true, false, true, true, false]
+        );
+        assert_eq!(admits(0, &[0]), [false]);
     }
 
     #[test]

@@ -14,9 +14,9 @@ mod tenure;
 use trellis_books::Posted;
 
 pub use self::described::Described;
-pub use self::inquiries::{Admission, Asker, Inquiries, Inquiry};
+pub use self::inquiries::{Admission, Asker, Inquiries, Inquiry, InquiryRow};
 pub use self::known_partners::Penalty;
-pub use self::offers::{Offered, Offers};
+pub use self::offers::{OfferRow, Offered, Offers};
 pub use self::owners::{as_banks_print, issuers_order_id, owner_of_credit, redemption_id};
 pub use self::rates::{Price, Tariff};
 pub use self::rations::{Draw, Drawn, Ration, Told};

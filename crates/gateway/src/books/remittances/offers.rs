@@ -8,13 +8,13 @@ use trellis_books::records::Received;
 use trellis_books::{Id, Text};
 use trellis_ledger::Hash;
 
+use super::inquiries::{self, InquiryRow};
 use crate::books::batcher::Batcher;
 use crate::books::details::{self, DETAILS_ID};
-use crate::books::details_cache::DetailsCache;
 use crate::books::details_row::DetailsRow;
 use crate::books::spared::{OfferGroup, Spared};
 use crate::books::{Books, read_head, tables};
-use crate::database::{Database, Key, Result};
+use crate::database::{Key, Result};
 use crate::error::Reply;
 use crate::model::Particulars;
 
@@ -38,7 +38,35 @@ pub struct Offered<'a> {
 }
 
 /// For the payee's firm.
-pub struct Offers(Batcher<(DetailsRow, Id, u64), ()>);
+pub struct Offers(Batcher<(Option<InquiryRow>, Option<OfferRow>), ()>);
+
+/// An offer's details. They are kept until `expires_ms`, or for good if the remittance is paid.
+pub struct OfferRow {
+    details: DetailsRow,
+    reference: Id,
+    expires_ms: u64,
+}
+
+impl OfferRow {
+    pub fn new(
+        as_of: u64,
+        offered: Offered<'_>,
+        customer: &Text,
+        salt: Hash,
+        expires_ms: u64,
+    ) -> OfferRow {
+        OfferRow {
+            details: DetailsRow::new(customer, salt, offered.encode(), as_of),
+            reference: offered.reference,
+            expires_ms,
+        }
+    }
+
+    /// For a record.
+    pub fn hash(&self) -> Hash {
+        self.details.id
+    }
+}
 
 impl Offered<'_> {
     pub(super) fn encode(&self) -> String {
@@ -47,43 +75,41 @@ impl Offered<'_> {
 }
 
 impl Offers {
-    pub fn new(books: &Books) -> Offers {
-        let write = async |(database, cache): (Database, Arc<DetailsCache>),
-                           offers: Vec<(DetailsRow, Id, u64)>| {
-            let listed: Listed = offers
-                .iter()
-                .map(|(row, reference, _)| (row.id, *reference))
-                .collect();
-            let expires_ms = offers.iter().map(|(.., ms)| *ms).max().unwrap_or_default();
-            let group = OfferGroup::new(expires_ms, tables::encode(&listed));
-            let rows = offers.into_iter().map(|it| it.0).collect();
-            let ticket = cache.ticket();
-            let mut session = database.transaction().await?;
-            let mut spared = details::insert(&mut session, rows).await?;
-            session.insert(OFFER.table, &[&group]).await?;
-            spared.push(Spared::Offers(group));
-            database.commit_with_spare(session, &spared).await?;
-            cache.note_written(ticket, &spared);
-            Ok(vec![(); listed.len()])
-        };
-        let writer = (books.database.clone(), books.details.cache.clone());
-        Offers(Batcher::new(move |offers| write(writer.clone(), offers)))
+    pub fn new(books: &Arc<Books>) -> Offers {
+        let books = books.clone();
+        Offers(Batcher::new(move |rows| write(books.clone(), rows)))
     }
 
-    /// Commits the details until `expires_ms`, or for good if the remittance is paid. Returns their hash, for a record.
-    pub async fn keep(
-        &self,
-        as_of: u64,
-        offered: Offered<'_>,
-        customer: &Text,
-        salt: Hash,
-        expires_ms: u64,
-    ) -> Reply<Hash> {
-        let row = DetailsRow::new(customer, salt, offered.encode(), as_of);
-        let hash = row.id;
-        self.0.ask((row, offered.reference, expires_ms)).await?;
-        Ok(hash)
+    /// Commits both together.
+    pub async fn keep(&self, inquiry: Option<InquiryRow>, offer: Option<OfferRow>) -> Reply<()> {
+        match (inquiry, offer) {
+            (None, None) => Ok(()),
+            rows => self.0.ask(rows).await,
+        }
     }
+}
+
+async fn write(
+    books: Arc<Books>,
+    rows: Vec<(Option<InquiryRow>, Option<OfferRow>)>,
+) -> Result<Vec<()>> {
+    let done = vec![(); rows.len()];
+    let (asked, offers): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
+    let offers = Vec::from_iter(offers.into_iter().flatten());
+    let ticket = books.details.cache.ticket();
+    let mut session = books.database.transaction().await?;
+    let mut spared = inquiries::insert(&mut session, asked.into_iter().flatten().collect()).await?;
+    if let Some(expires_ms) = offers.iter().map(|it| it.expires_ms).max() {
+        let listed = Listed::from_iter(offers.iter().map(|it| (it.hash(), it.reference)));
+        let group = OfferGroup::new(expires_ms, tables::encode(&listed));
+        let rows = offers.into_iter().map(|it| it.details).collect();
+        spared.extend(details::insert(&mut session, rows).await?);
+        session.insert(OFFER.table, &[&group]).await?;
+        spared.push(Spared::Offers(group));
+    }
+    books.database.commit_with_spare(session, &spared).await?;
+    books.details.cache.note_written(ticket, &spared);
+    Ok(done)
 }
 
 impl Books {

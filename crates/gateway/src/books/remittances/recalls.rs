@@ -226,37 +226,54 @@ impl Books {
         session.commit().await
     }
 
+    /// The firms that it is time to ask.
+    pub async fn firms_to_recall_from(&self) -> Result<Vec<String>> {
+        let sql = "WITH RECURSIVE firms (name) AS (
+                SELECT MIN(firm) FROM recalls
+                UNION ALL SELECT (SELECT MIN(firm) FROM recalls WHERE firm > name) FROM firms WHERE name IS NOT NULL
+            )
+            SELECT name FROM firms WHERE (SELECT 1 FROM recalls WHERE firm = name AND due_ms <= $1 LIMIT 1) IS NOT NULL";
+        let mut session = self.database.as_saved().read().await?;
+        let firms: Vec<(String,)> = session.query(sql, vec![now_ms().into()]).await?;
+        Ok(firms.into_iter().map(|(firm,)| firm).collect())
+    }
+
     /// Up to `most` of those that it is time to ask `firm` for. The newest go first, since replies and webhooks wait for those.
     pub async fn due_recalls(&self, firm: &str, most: usize) -> Result<Vec<(Lost, Sought)>> {
-        let lost = loop {
-            let sql = "SELECT * FROM recalls WHERE firm = $1 AND due_ms <= $2 ORDER BY due_ms DESC, ledger DESC LIMIT $3";
-            let params = vec![firm.into(), now_ms().into(), (most as u64).into()];
-            let mut due: Vec<Lost> = self
-                .database
-                .as_saved()
-                .read()
-                .await?
-                .query(sql, params)
-                .await?;
-            if due.is_empty() {
-                return Ok(Vec::new());
-            }
-            let (hashes, whole) = (
-                due.iter().map(|it| it.details).collect(),
-                format!("AND {} RETURNING *", is_whole("recalls")),
-            );
-            let needless: Vec<Lost> = self
-                .database
-                .write()
-                .await?
-                .query_by("DELETE", RECALL, hashes, &whole)
-                .await?;
-            let needless = HashSet::<_>::from_iter(needless.iter().map(|it| it.details));
-            due.retain(|it| !needless.contains(&it.details));
-            if !due.is_empty() {
-                break due;
-            }
+        let params = || vec![firm.into(), now_ms().into()];
+        let due = |condition: &str| {
+            format!(
+                "recalls WHERE firm = $1 AND due_ms <= $2 {condition} ORDER BY due_ms DESC, ledger DESC LIMIT {most}"
+            )
         };
+        // Most have only waited for their payees' names.
+        loop {
+            let mut session = self.database.write().await?;
+            let (due, is_whole) = (
+                format!("SELECT details FROM {}", due("")),
+                is_whole("recalls"),
+            );
+            let is_due = session.either(format!("= ANY (ARRAY ({due}))"), format!("IN ({due})"));
+            let sql =
+                format!("DELETE FROM recalls WHERE details {is_due} AND {is_whole} RETURNING 1");
+            if session.query::<()>(&sql, params()).await?.len() < most {
+                break;
+            }
+        }
+        let sql = format!(
+            "SELECT * FROM {}",
+            due(&format!("AND NOT ({})", is_whole("recalls")))
+        );
+        let lost: Vec<Lost> = self
+            .database
+            .as_saved()
+            .read()
+            .await?
+            .query(&sql, params())
+            .await?;
+        if lost.is_empty() {
+            return Ok(Vec::new());
+        }
         if lost.iter().any(|it| it.attempts == 0) {
             self.note_asking(firm).await?;
         }
