@@ -176,7 +176,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [refusals-in-one-ledger](refusals-in-one-ledger.md) | Posting judges a refusal for lack of money at the end of its own ledger |
 | [compact-records](compact-records.md) | An order takes 114 bytes of records in place of 401, with no numbering of customers and no new ids |
 | [guard-against-freezes](guard-against-freezes.md) | From protocol 4 on, an append can say "unless this asset has had a freeze since this time" |
-| [what-the-rules-cost](what-the-rules-cost.md) | No decision: about 18 µs a deal in place of 23, and what stands in the way |
+| [what-the-rules-cost](what-the-rules-cost.md) | Rows are shared behind pointers and found many at once, which halved what a deal costs the one thread |
 
 ## Testing and documents
 

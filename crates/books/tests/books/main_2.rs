@@ -18,6 +18,7 @@ mod only_a_result_ends_a_transfer;
 mod payouts_pay_each_row_once;
 mod records_are_secret_and_provable;
 mod requests_and_holds_are_paid_in_time_or_never;
+mod rows_are_fetched_ahead;
 mod rules_hold_at_every_copy;
 mod scene;
 mod stolen_keys_stop_no_posting;
