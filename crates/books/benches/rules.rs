@@ -131,7 +131,8 @@ impl Owner {
     }
 
     fn fetch(&mut self) {
-        let mut tables = self.timed(Work::Fetch, |it| it.books.tables.take_wanted());
+        let mut tables = Tables::default();
+        self.timed(Work::Fetch, |it| it.books.tables.pass_wanted(&mut tables));
         for (name, table) in tables.named_mut() {
             let keys = table.wanted_keys().into_iter();
             self.fetched_keys += keys.len();
