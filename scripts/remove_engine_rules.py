@@ -11,50 +11,47 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-CRATES = Path(__file__).resolve().parent.parent / "crates"
+SOURCES = Path(__file__).resolve().parent.parent / "crates/engine/src"
 
 # A file, a text that it has just once, and what takes its place. White space does not count.
 RULES: dict[str, tuple[str, str, str]] = {
-    "page_first": ("engine/src/engine.rs", "self.keeps.write(&mut turn);", "self.deciding.flights.launch(self.memory.head(), &mut self.out); self.keeps.write(&mut turn);"),
-    "promise_before_posting": ("engine/src/engine.rs", "promise: self.to_promise(),", "promise: { self.exchanges.promised = self.to_promise(); Epoch::default() },"),
-    "fence": ("engine/src/fence.rs", "if *ledger > Epoch::of(memory.head()) {", "if *ledger < Epoch::default() {"),
-    "fence_by_a_later_exchange": ("engine/src/fence.rs", "self.unasked.push(new);", "self.told.push((Epoch::default(), new));"),
-    "witness_after_a_loss": ("engine/src/exchanges.rs", "self.incarnation.replace(incarnation) != Some(incarnation)", "self.incarnation.replace(incarnation).is_none()"),
-    "witness_after_a_start": ("engine/src/freshness.rs", "*self == Freshness::Fresh", "true"),
-    "save_after_followups": ("engine/src/engine.rs", "self.out.push(Output::Posted(posting.into()));", "let step = posting.step; self.out.push(Output::Posted(posting.into())); self.out.push(Output::MaySave(step));"),
-    "fill_one_incarnation": ("engine/src/engine.rs", "self.exchanges.incarnation }", "self.exchanges.incarnation.filter(|_| false) }"),
-    "evict_only_what_is_readable": ("engine/src/memory.rs", "oldest.map_or(self.saved, |it| it.saved)", "oldest.map_or(self.saved, |_| self.saved)"),
-    "evict_only_what_is_saved": ("engine/src/memory.rs", "&& readable >= self.aged", "&& readable >= Step(0)"),
-    "numbers_wait_for_endings": ("engine/src/memory.rs", "fetch.last_ending > Epoch::of(self.head())", "fetch.last_ending < Epoch::default()"),
-    "numbers_of_one_era": ("engine/src/phones.rs", ".filter(|_| era == self.era)", ".filter(|_| era <= self.era)"),
-    "new_claims_reach_memory": ("engine/src/phones.rs", "claims.add((claim.customer, claim.details));", "let _ = claims;"),
-    "doubt_lacked_contacts": ("engine/src/engine.rs", "self.exchanges.folder.lacked_contacts > 0", "false"),
-    "doubt_unseen_contacts": ("engine/src/engine.rs", "is_known || self.followups.has_unseen_contact()", "is_known"),
-    "erasure_waits_for_its_page": ("engine/src/answers.rs", "if it.step > followed {", "if false && it.step > followed {"),
-    "erasure_waits_for_twins": ("engine/src/answers.rs", "it.silent_ms >= RUNNING_MS || has_erased(it)", "true || has_erased(it)"),
-    "replaced_contacts_end": ("engine/src/followups.rs", "before.map(|it| ending(change.key, Some(it)))", "before.filter(|_| false).map(|it| ending(change.key, Some(it)))"),
-    "endings_are_sent_again": ("engine/src/followups.rs", "has_ended && (is_committed || sent.endings.is_empty())", "has_ended || is_committed"),
-    "void_records_are_decided_again": ("engine/src/answers.rs", "ended.may_be_void && answer.is_none()", "false"),
-    "twins_share_blocks": ("engine/src/blocks.rs", "owed.owe(new.clone());", "let _ = new;"),
-    "blocks_are_forgiven": ("engine/src/blocks.rs", "self.shared.iter().filter(|it| !owed.contains(it))", "self.shared.iter().filter(|it| false && !owed.contains(it))"),
-    "twins_name_each_others_appends": ("engine/src/flights.rs", "!self.names.contains_key(&ShortId::of(&flight.id))", "false"),
-    "take_over_appends": ("engine/src/flights.rs", "!runs(open.shared.author) ||", ""),
-    "take_over_overdue_appends": ("engine/src/flights.rs", "now_ms >= open.since_ms + OVERDUE_MS", "now_ms == 0"),
-    "take_over_offers": ("engine/src/flights.rs", "take_if(|it| !runs(*it))", "take_if(|_| false)"),
-    "stop_on_another_chain": ("engine/src/ledgers.rs", "&& self.epoch() > promised", "&& false"),
-    "flights_are_deleted_for_sure": ("engine/src/flights.rs", "self.old.clone()", "std::mem::take(&mut self.old)"),
-    "reserve_the_turn": ("pages/src/log.rs", "request.wants_turn || request.turn.is_some()", "false"),
-    "put_pages_back": ("pages/src/log.rs", "Vec::from_iter(found.only_in_folder).chunks(most)", "{ has_changed = false; Vec::new() }.chunks(most)"),
-    "put_keys_back": ("pages/src/log.rs", ".key(it).cloned()", ".key(it).cloned().filter(|_| false)"),
-    "parents_first": ("pages/src/log.rs", "page.lineage.parents.is_subset(&known) &&", ""),
-    "go_on_past_a_hole": ("pages/src/log.rs", "&& !has_changed {", "&& !has_changed && false {"),
-    "pages_are_tagged": ("pages/src/page.rs", "(secret.tag(body) == Hash(*tag))", "(secret.tag(body) == Hash(*tag) || true)"),
-    "keys_prove_themselves": ("pages/src/key.rs", "KEY_ID.hash(&secret.0)", "KEY_ID.hash(&secret.0[1..])"),
-    "endings_destroy_keys": ("pages/src/locker.rs", "self.held.retain(|it| !scope.ends(&it.key.lock));", ""),
-    "ended_keys_are_refused": ("pages/src/locker.rs", "self.end_of(&key.lock).is_none() &&", ""),
-    "erasures_spare_later_keys": ("pages/src/key.rs", "lock.made < self.at &&", ""),
-    "late_items_are_erased": ("pages/src/writing.rs", "if locker.end_of(&lock).is_some() {", "if false {"),
-    "no_key_spans_an_unseen_erasure": ("pages/src/writing.rs", "made.max(it.lock.made) <= self.posted", "true"),
+    "turn_first": ("engine.rs", "self.blocks.send(&self.deciding.writer.blocks, &mut call);", "self.deciding.flights.launch(&self.memory, &mut self.out); self.blocks.send(&self.deciding.writer.blocks, &mut call);"),
+    "lost_turns_stay_home": ("engine.rs", "reply.as_ref().is_some_and(|it| it.is_committed)", "reply.is_some()"),
+    "reserve_the_turn": ("engine.rs", "|| !self.exchanges.may_take_turn() && is_due(self.turn_ms(), now.ms),", ","),
+    "promise_before_posting": ("ledgers.rs", "!self.extract().is_empty() &&", "false &&"),
+    "fence": ("fence.rs", "if *ledger > memory.head().last.sequence {", "if *ledger == u64::MAX {"),
+    "fence_by_a_later_exchange": ("fence.rs", "self.unasked.push(new);", "self.asked.push(new); self.unasked.push(Arrivals::default());"),
+    "no_answer_without_a_floor": ("fence.rs", "self.least = None;", "self.least = Some(0); (self.told).extend(self.unasked.drain(..).map(|it| (0, it)));"),
+    "books_that_went_back_wait": ("fence.rs", "is_some_and(|it| it <= memory.head().last.sequence)", "is_some()"),
+    "note_how_far_they_were": ("fence.rs", "self.least.map(|it| it.max(ledger));", "self.least;"),
+    "looks_run_again": ("looks.rs", "if self.ran_at != Some(step) {", "if self.ran_at.is_none() {"),
+    "strange_rows_are_dropped": ("memory.rs", "if let Some(Some(read)) = steps.min() {", "if let Some(read) = steps.min().map(|it| it.unwrap_or(0)) {"),
+    "start_again_from_a_strange_fetch": ("engine.rs", "self.start_from(head.clone());", ""),
+    "start_again_from_a_strange_head": ("engine.rs", "if self.memory.is_strange(&head, saved) {", "if false {"),
+    "evict_only_what_is_saved": ("memory.rs", "&& self.readable() >= self.aged", "&& self.saved >= self.trail.first()"),
+    "forget_the_trail_of_evicted_rows": ("memory.rs", "self.trail.forget_before(self.aged);", ""),
+    "open_fetches_count": ("memory.rs", "self.fetches.oldest().unwrap_or(self.saved)", "self.saved"),
+    "posting_waits_for_saves": ("memory.rs", "self.lag.rows < self.limits.unsaved_rows", "true"),
+    "deciding_waits_for_saves": ("memory.rs", "self.lag.deals < self.limits.unsaved_deals", "true"),
+    "blocks_wait_for_no_save": ("turns.rs", "false => self.queue.take_blocks(),", "false => return true,"),
+    "new_claims_reach_memory": ("phones.rs", "claims.add((claim.customer, claim.details));", ""),
+    "unsaved_claims_stay": ("memory.rs", "self.phones.sweep(self.readable(), now_ms);", "self.phones.sweep(self.fetches.oldest().unwrap_or(self.posted()), now_ms);"),
+    "doubt_unsaved_losses": ("phones.rs", "|| read < self.lacking", ""),
+    "doubt_known_numbers": ("phones.rs", "self.lacking = step; self.expire();", "self.lacking = step;"),
+    "numbers_are_read_ahead": ("fence.rs", "memory.foresee(PHONE_AHEAD_MS,", "memory.foresee(0,"),
+    "void_records_are_decided_again": ("answers.rs", "=> again.push(job),", "=> out.end(job.asker, done(None)),"),
+    "watches_outlast_a_new_start": ("engine.rs", "self.answers.watch_anew();", ""),
+    "withdrawn_requests_are_counted": ("outbox.rs", "self.waiting -= usize::from(!is_waiting);", ""),
+    "twins_share_blocks": ("blocks.rs", "self.owe(new, owed);", ""),
+    "blocks_are_forgiven": ("blocks.rs", "self.shared.iter().filter(|it| !owed.contains(it))", "self.shared.iter().filter(|it| false && !owed.contains(it))"),
+    "twins_forget_forgiven_blocks": ("blocks.rs", "over.for_each(|it| owed.forgive(it));", ""),
+    "twins_name_each_others_appends": ("flights.rs", "!self.names.contains_key(&ShortId::of(&flight.id))", "false"),
+    "take_over_appends": ("engine.rs", "self.deciding.flights.send_adopted(&mut self.out);", ""),
+    "land_after_an_exchange": ("engine.rs", "self.owes_landing = self.is_writer;", ""),
+    "appends_stay_until_saved": ("flights.rs", "self.ended.partition_point(|it| it.step <= saved)", "self.ended.len()"),
+    "appends_are_deleted_for_sure": ("engine.rs", "self.fence.note_failure();", "self.fence.note_failure(); self.deciding.flights.note_deleted();"),
+    "restored_appends_are_deleted": ("flights.rs", "// A restore has brought it back. self.ended.push_back(Past { id, step, ended_ms });", ""),
+    "wake_a_resting_network": ("engine.rs", "stands_behind && self.is_ready;", "false;"),
 }  # fmt: skip
 
 
@@ -70,15 +67,15 @@ def failures() -> Counter[str]:
 
 def without(rule: str) -> Counter[str]:
     name, old, new = RULES[rule]
-    source = (CRATES / name).read_text()
+    source = (SOURCES / name).read_text()
     changed, count = re.subn(r"\s*".join(map(re.escape, "".join(old.split()))), lambda _: new, source)
     if count != 1:
         sys.exit(f"{name} has the text of {rule} {count} times")
     try:
-        (CRATES / name).write_text(changed)
+        (SOURCES / name).write_text(changed)
         return failures()
     finally:
-        (CRATES / name).write_text(source)
+        (SOURCES / name).write_text(source)
 
 
 def main() -> bool:

@@ -31,11 +31,6 @@ impl Request {
             _ => {}
         }
     }
-
-    /// [`Foresight::of_requests`] for one alone.
-    pub fn foresee(&self, network: &Hash, tables: &mut Tables) {
-        Foresight::of_requests([self], network).read(tables);
-    }
 }
 
 impl Foresight {

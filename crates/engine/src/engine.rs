@@ -132,8 +132,8 @@ impl Engine {
     }
 
     pub fn take_rows(&mut self, fetch: Fetch, now_ms: u64) {
-        if let Some(began) = self.memory.fetches.end(fetch.id) {
-            if let Some(head) = self.memory.strange_head(&fetch, began) {
+        if let Some(saved) = self.memory.fetches.end(fetch.id) {
+            if let Some(head) = self.memory.strange_head(&fetch, saved) {
                 self.start_from(head.clone());
             }
             self.memory.absorb(fetch, now_ms);
@@ -173,7 +173,7 @@ impl Engine {
         self.exchanges.end(reply.as_ref());
         let mut has_changed = false;
         match reply.as_ref().is_some_and(|it| it.is_committed) {
-            true => (self.deciding.flights).launch(&mut self.memory, &mut self.out),
+            true => (self.deciding.flights).launch(&self.memory, &mut self.out),
             false => has_changed = self.deciding.lose_turn(),
         }
         self.blocks.are_due |= has_changed && self.deciding.writer.owes_blocks();

@@ -3,10 +3,12 @@
 //! Say one twin confirms a payment to Bea in ledger 10, and the other has only ledger 9. If Bea now asks the second for her
 //! balance, the next exchange tells it of the promise of ledger 10, and her request waits for that ledger.
 
+use trellis_books::Foresight;
 use trellis_ledger::Hash;
 
 use crate::fetches::Awaited;
 use crate::interface::Unanswered;
+use crate::limits::PHONE_AHEAD_MS;
 use crate::looks::{Looking, end_looks};
 use crate::memory::Memory;
 use crate::outbox::Outbox;
@@ -46,11 +48,10 @@ impl Fence {
             return;
         }
         let (mut new, step) = (std::mem::take(&mut self.new), memory.posted());
-        new.rows = memory.foresee(|books| {
-            for Job { asked, .. } in &new.jobs {
-                asked.request.foresee(network, &mut books.tables);
-                asked.request.foresee_phones(&mut books.tables);
-            }
+        new.rows = memory.foresee(PHONE_AHEAD_MS, |books| {
+            let requests = new.jobs.iter().map(|it| &it.asked.request);
+            Foresight::of_requests(requests.clone(), network).read(&mut books.tables);
+            requests.for_each(|it| it.foresee_phones(&mut books.tables));
             // What these find counts only if the books pass the fence as they are.
             new.looks
                 .iter_mut()

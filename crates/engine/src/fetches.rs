@@ -22,16 +22,10 @@ pub struct Fetch {
     pub heads: Vec<Head>,
 }
 
-/// How far the books had come when a fetch began.
-#[derive(Clone, Copy)]
-pub struct Began {
-    pub saved: Step,
-    pub posted: Step,
-}
-
 #[derive(Default)]
 pub struct Fetches {
-    open: BTreeMap<FetchId, Began>,
+    /// Each with the last step that was saved when it began.
+    open: BTreeMap<FetchId, Step>,
     next: FetchId,
     /// What that one is to load.
     wanted: Option<Box<Tables>>,
@@ -49,7 +43,7 @@ impl Fetches {
         id == self.next || self.open.contains_key(&id)
     }
 
-    pub fn oldest(&self) -> Option<Began> {
+    pub fn oldest(&self) -> Option<Step> {
         self.open.values().next().copied()
     }
 
@@ -58,15 +52,15 @@ impl Fetches {
         is_due.then(|| self.began_ms.map_or(0, |it| it + gap_ms))
     }
 
-    pub fn begin(&mut self, began: Began, now_ms: u64) -> Option<Fetch> {
+    pub fn begin(&mut self, saved: Step, now_ms: u64) -> Option<Fetch> {
         let (id, tables, heads) = (self.next, *self.wanted.take()?, Vec::new());
-        self.open.insert(id, began);
+        self.open.insert(id, saved);
         (self.next.0, self.began_ms) = (id.0 + 1, Some(now_ms));
         Some(Fetch { id, tables, heads })
     }
 
     /// `None` if it has been given up.
-    pub fn end(&mut self, id: FetchId) -> Option<Began> {
+    pub fn end(&mut self, id: FetchId) -> Option<Step> {
         self.open.remove(&id)
     }
 

@@ -115,7 +115,7 @@ impl Flights {
     }
 
     /// The turn is committed, so its appends leave.
-    pub fn launch(&mut self, memory: &mut Memory, out: &mut Outbox) {
+    pub fn launch(&mut self, memory: &Memory, out: &mut Outbox) {
         for (id, append, bindings) in self.uncommitted.drain(..) {
             let Some(open) = self.open.get_mut(&id) else {
                 continue;
@@ -133,10 +133,6 @@ impl Flights {
                     sent.map(|(transfer, bindings)| SentTransfer { transfer, bindings }),
                 );
             }
-            // Posting will read these, whose ids are known only now.
-            memory.foresee(|books| {
-                (open.flight.transfers()).for_each(|it| _ = books.tables.transfers.get(&it));
-            });
         }
     }
 

@@ -55,5 +55,7 @@ pub const SWEEP_MS: u64 = 250;
 pub const GENERATION_LEDGERS: u64 = 1_024;
 /// What was read of a phone number is used for this long, so that twins soon agree again if their database loses details.
 pub const PHONE_MS: u64 = 2_000;
-/// The same while details are lost, which may be put back at any time.
+/// A request that comes this shortly before then has its number read again. Otherwise a whole turn would wait for that.
+pub const PHONE_AHEAD_MS: u64 = 125;
+/// [`PHONE_MS`] while details are lost, which may be put back at any time.
 pub const DOUBTFUL_PHONE_MS: u64 = 150;

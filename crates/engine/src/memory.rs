@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use trellis_books::rows::Head;
 use trellis_books::{Books, Extract, RowsNeeded, Stop, Table, post};
 
-use crate::fetches::{Awaited, Began, Fetch, FetchId, Fetches};
+use crate::fetches::{Awaited, Fetch, FetchId, Fetches};
 use crate::interface::{Output, Posting};
 use crate::limits::{GENERATION_LEDGERS, Limits};
 use crate::outbox::Outbox;
@@ -79,8 +79,12 @@ impl Memory {
 
     pub fn begin_run(&mut self, now_ms: u64) {
         (self.now_ms, self.books.tables.phones) = (now_ms, Table::default());
-        let fetching = self.fetches.oldest().map_or(self.posted(), |it| it.posted);
-        self.phones.sweep(fetching, now_ms);
+        self.phones.sweep(self.readable(), now_ms);
+    }
+
+    /// Every fetch that counts, open or yet to begin, finds the tables at this step or later.
+    fn readable(&self) -> Step {
+        self.fetches.oldest().unwrap_or(self.saved)
     }
 
     /// Gives what `rules` found, or else the fetch of the rows that they lacked.
@@ -98,22 +102,22 @@ impl Memory {
         }
     }
 
-    /// The same, for rules that only read rows which will be needed.
-    pub fn foresee(&mut self, read: impl FnOnce(&mut Books)) -> Awaited {
+    /// The same, for rules that only read rows which will be needed, within that time.
+    pub fn foresee(&mut self, within_ms: u64, read: impl FnOnce(&mut Books)) -> Awaited {
         read(&mut self.books);
-        (self.phones).fill(&mut self.books.tables.phones, self.now_ms);
+        (self.phones).fill(&mut self.books.tables.phones, self.now_ms + within_ms);
         let lacks_any = self.books.check_loaded().is_err();
         lacks_any.then(|| self.fetches.want(&mut self.books.tables))
     }
 
     pub fn begin_fetch(&mut self) -> Option<Fetch> {
-        let (saved, posted) = (self.saved, self.posted());
-        self.fetches.begin(Began { saved, posted }, self.now_ms)
+        self.fetches.begin(self.saved, self.now_ms)
     }
 
     /// A head of the `fetch` from which memory must start again, since that is ahead, has gone back or is on another chain.
-    pub fn strange_head<'a>(&self, fetch: &'a Fetch, began: Began) -> Option<&'a Head> {
-        let is_strange = |it: &&Head| self.trail.step_of(it, began.saved).is_none();
+    /// The fetch began after the step `saved`.
+    pub fn strange_head<'a>(&self, fetch: &'a Fetch, saved: Step) -> Option<&'a Head> {
+        let is_strange = |it: &&Head| self.trail.step_of(it, saved).is_none();
         (fetch.heads.iter().filter(is_strange)).max_by_key(|it| it.last.sequence)
     }
 
@@ -176,10 +180,9 @@ impl Memory {
 
     /// Only a save calls this, so a request that lacks rows gets them before they can go again.
     fn evict(&mut self, out: &mut Outbox) {
-        let readable = self.fetches.oldest().map_or(self.saved, |it| it.saved);
         let is_full = self.books.tables.used_rows() >= self.limits.generation_rows
             || self.posted() - self.aged >= GENERATION_LEDGERS;
-        if is_full && readable >= self.aged {
+        if is_full && self.readable() >= self.aged {
             self.trail.forget_before(self.aged);
             self.aged = self.posted();
             out.push(Output::Evicted(self.books.tables.age().into()));

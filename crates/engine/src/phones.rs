@@ -104,10 +104,11 @@ impl Phones {
         })
     }
 
-    /// An open fetch may lack the claims of postings after `fetching`, so those stay.
-    pub fn sweep(&mut self, fetching: Step, now_ms: u64) {
+    /// The claims of postings after `readable` stay. A fetch may have read too early for them, and if a failover loses their
+    /// details, the tables do not know that until those postings are saved.
+    pub fn sweep(&mut self, readable: Step, now_ms: u64) {
         if now_ms >= self.swept_ms + PHONE_MS {
-            (self.numbers).retain(|_, it| now_ms < it.whole_until_ms || it.claimed > fetching);
+            (self.numbers).retain(|_, it| now_ms < it.whole_until_ms || it.claimed > readable);
             self.swept_ms = now_ms;
         }
     }

@@ -85,7 +85,7 @@ impl Deciding {
             .into_iter()
             .map(|it| (it.asked, (it.asker, it.due_ms)));
         let (requests, rest): (Vec<Asked>, Vec<_>) = parts.unzip();
-        self.rows = memory.foresee(|books| {
+        self.rows = memory.foresee(0, |books| {
             (requests.iter()).for_each(|it| it.request.foresee_phones(&mut books.tables));
         });
         let written = match self.rows {

@@ -3,12 +3,14 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use trellis_books::Request;
 use trellis_books::records::{Answer, Reason};
 use trellis_engine::Limits;
 
 use crate::chain::{CONSENSUS_MS, CUSTOMERS, LEDGER_GAP_MS};
-use crate::client::{Client, is_paid};
+use crate::client::{Client, is_paid, phone};
 use crate::clock::Clock;
+use crate::network::{payment, text, usd};
 use crate::oracles::all_is_well;
 use crate::world::{TIGHT, World};
 
@@ -170,6 +172,28 @@ fn a_gateway_that_starts_on_a_resting_network_makes_it_close_a_ledger() {
     world.finish(async move { client.read("ann").await });
     let waited_ms = world.clock.ms() - began_ms;
     assert!(waited_ms <= 600 + ONE_LEDGER_MS, "{waited_ms} ms");
+}
+
+#[test]
+fn no_turn_waits_for_a_number_that_was_known_when_its_order_came() {
+    let mut world = calm(11, 1);
+    world.finish(world.client().pay("warm".into(), "ann", Some("bea"), 1));
+    world.pass_ms(3_000);
+    world.finish(world.client().find(1));
+    // The number is kept for 2 s, and the second order waits 100 ms for its turn.
+    world.pass_ms(1_930);
+    world.start(world.client().pay("first".into(), "ann", Some("bea"), 1));
+    world.pass_ms(20);
+    let mut request = payment("by number", "ann", "bea", usd(1));
+    if let Request::Order(placement) = &mut request {
+        placement.named = vec![(phone(1), Some(text("bea")))];
+    }
+    let client = world.client();
+    world.start(async move { client.ask_once(request).await });
+    world.pass_ms(20);
+    world.twins[0].machine.holds.fetches.set(u64::MAX);
+    world.pass_ms(150);
+    assert_eq!(world.database.backup().turns.flights.len(), 2);
 }
 
 #[test]
