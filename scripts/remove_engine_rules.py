@@ -48,9 +48,10 @@ RULES: dict[str, tuple[str, str, str]] = {
     "twins_name_each_others_appends": ("flights.rs", "!self.names.contains_key(&ShortId::of(&flight.id))", "false"),
     "take_over_appends": ("engine.rs", "self.deciding.flights.send_adopted(&mut self.out);", ""),
     "land_after_an_exchange": ("engine.rs", "self.owes_landing = self.is_writer;", ""),
-    "appends_stay_until_saved": ("flights.rs", "self.ended.partition_point(|it| it.step <= saved)", "self.ended.len()"),
+    "appends_stay_until_saved": ("flights.rs", ".take_while(|it| it.ledger <= saved)", ""),
     "appends_are_deleted_for_sure": ("engine.rs", "self.fence.note_failure();", "self.fence.note_failure(); self.deciding.flights.note_deleted();"),
-    "restored_appends_are_deleted": ("flights.rs", "// A restore has brought it back. self.ended.push_back(Past { id, step, ended_ms });", ""),
+    "restored_appends_are_deleted": ("flights.rs", "} else if !self.open.contains_key(&id) &&", "} else if false &&"),
+    "restored_appends_are_looked_for": ("engine.rs", ".filter(|_| !self.deciding.flights.is_empty())", ""),
     "wake_a_resting_network": ("engine.rs", "stands_behind && self.is_ready;", "false;"),
 }  # fmt: skip
 

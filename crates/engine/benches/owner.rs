@@ -143,11 +143,18 @@ fn main() {
         if ms % 130 == 0 {
             let due = sent.drain(..sent.partition_point(|it| it.0 + 500 <= ms));
             let ledger = net.close_after(130, &Vec::from_iter(due.map(|it| it.1)));
-            let ledger = ReadLedger::new(ledger.clone().into(), engine.0.head(), &mut gateway.reader);
+            let ledger =
+                ReadLedger::new(ledger.clone().into(), engine.0.head(), &mut gateway.reader);
             engine.call(|it| it.take_ledger(ledger));
         }
         let (clock_ms, entropy) = (0, Hash(rand::random()));
-        for output in engine.call(|it| it.run(Now { ms, clock_ms, entropy })) {
+        for output in engine.call(|it| {
+            it.run(Now {
+                ms,
+                clock_ms,
+                entropy,
+            })
+        }) {
             match output {
                 Output::Outcome(asker, outcome) => asker.end(*outcome),
                 Output::Fetch(mut fetch) => {

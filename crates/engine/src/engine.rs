@@ -189,7 +189,7 @@ impl Engine {
         flights.note_deleted();
         let mut has_adopted = false;
         for flight in reply.flights {
-            has_adopted |= flights.adopt(flight, writer, self.memory.posted(), now_ms);
+            has_adopted |= flights.adopt(flight, writer, self.memory.head().last.sequence, now_ms);
         }
         has_changed |= std::mem::take(&mut self.owes_landing);
         if has_changed || has_adopted {
@@ -406,7 +406,7 @@ impl Engine {
             || self.blocks.needs_exchange(&self.deciding.writer.blocks)
             || self.out.waiting() > 0 && !self.is_current();
         let waits_for_turn = (self.turn_ms()).filter(|_| !self.exchanges.may_take_turn());
-        let tidying = self.deciding.flights.tidying_ms(self.memory.saved());
+        let tidying = self.deciding.flights.tidying_ms(self.memory.saved_ledger());
         let wanted_ms = [is_needed.then_some(0), waits_for_turn, tidying]
             .into_iter()
             .flatten()
@@ -429,12 +429,16 @@ impl Engine {
         }
         let mut call = Call {
             is_writer: self.is_writer,
-            last_turn: self.exchanges.last_turn,
+            // A restore may bring back deleted ones without changing the last turn. Asking for all is free while there are none.
+            last_turn: (self.exchanges.last_turn).filter(|_| !self.deciding.flights.is_empty()),
             wants_turn: !flights.is_empty()
                 || !self.exchanges.may_take_turn() && is_due(self.turn_ms(), now.ms),
             flights,
             promise: self.to_promise().map(|it| it.promise),
-            ended_flights: self.deciding.flights.begin_deleting(self.memory.saved()),
+            ended_flights: self
+                .deciding
+                .flights
+                .begin_deleting(self.memory.saved_ledger()),
             ..Call::default()
         };
         self.blocks.send(&self.deciding.writer.blocks, &mut call);

@@ -17,7 +17,6 @@ use crate::limits::TIDYING_MS;
 use crate::memory::Memory;
 use crate::outbox::Outbox;
 use crate::queue::Job;
-use crate::trail::Step;
 
 /// Twice as many as the books remember.
 const REMEMBERED_NAMES: usize = 1_024;
@@ -27,7 +26,7 @@ pub struct Flights {
     open: BTreeMap<Hash, Open>,
     /// Of the turn that is being committed.
     uncommitted: Vec<(Hash, Append, Option<Arc<Bindings>>)>,
-    /// A twin may not have posted the ledger that ended one, so it stays in the database until that step is saved.
+    /// A twin may not have posted the ledger that ended one, so it stays in the database until that is saved.
     ended: VecDeque<Past>,
     /// How many of those the exchange under way deletes. They may name phone numbers, so only its reply ends that duty.
     deleting: usize,
@@ -46,7 +45,8 @@ struct Open {
 
 struct Past {
     id: Hash,
-    step: Step,
+    /// Not its step, since memory that starts again from an earlier ledger counts all steps as saved.
+    ledger: u64,
     ended_ms: u64,
 }
 
@@ -59,6 +59,11 @@ pub struct Landed {
 }
 
 impl Flights {
+    /// Whether the database should have none.
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty() && self.ended.is_empty()
+    }
+
     pub fn has_own(&self) -> bool {
         self.open.values().any(|it| it.is_own)
     }
@@ -82,7 +87,7 @@ impl Flights {
         &mut self,
         flight: Flight,
         writer: &mut Writer,
-        step: Step,
+        ledger: u64,
         ended_ms: u64,
     ) -> bool {
         let (id, is_new) = (
@@ -94,7 +99,11 @@ impl Flights {
             self.add(flight.into(), false, Vec::new());
         } else if !self.open.contains_key(&id) && self.ended.iter().all(|it| it.id != id) {
             // A restore has brought it back.
-            self.ended.push_back(Past { id, step, ended_ms });
+            self.ended.push_back(Past {
+                id,
+                ledger,
+                ended_ms,
+            });
         }
         is_new
     }
@@ -165,7 +174,8 @@ impl Flights {
         ended_ms: u64,
         out: &mut Outbox,
     ) -> Landed {
-        let (head, step, mut landed) = (memory.head(), memory.posted(), Landed::default());
+        let (head, mut landed) = (memory.head(), Landed::default());
+        let ledger = head.last.sequence;
         let Some(account) = head.account.as_ref() else {
             return landed;
         };
@@ -187,7 +197,11 @@ impl Flights {
                 true => landed.accepted.extend(open.accepted()),
                 false => landed.given_up.extend(open.jobs),
             }
-            self.ended.push_back(Past { id, step, ended_ms });
+            self.ended.push_back(Past {
+                id,
+                ledger,
+                ended_ms,
+            });
             landed.has_any = true;
         }
         if has_rival && !landed.given_up.is_empty() {
@@ -210,15 +224,19 @@ impl Flights {
         later.find(|other| **other != own && !names(&own, other) && !names(other, &own))
     }
 
-    /// When an exchange is due only to delete some.
-    pub fn tidying_ms(&self, saved: Step) -> Option<u64> {
-        let first = self.ended.front().filter(|it| it.step <= saved);
+    /// When an exchange is due only to delete some. The tables have the ledger `saved`.
+    pub fn tidying_ms(&self, saved: u64) -> Option<u64> {
+        let first = self.ended.front().filter(|it| it.ledger <= saved);
         first.map(|it| it.ended_ms + TIDYING_MS)
     }
 
     /// For an exchange that begins.
-    pub fn begin_deleting(&mut self, saved: Step) -> Vec<Hash> {
-        self.deleting = self.ended.partition_point(|it| it.step <= saved);
+    pub fn begin_deleting(&mut self, saved: u64) -> Vec<Hash> {
+        self.deleting = self
+            .ended
+            .iter()
+            .take_while(|it| it.ledger <= saved)
+            .count();
         let ids = self.ended.iter().take(self.deleting).map(|it| it.id);
         ids.filter(|it| !self.open.contains_key(it)).collect()
     }

@@ -64,6 +64,10 @@ impl Memory {
         self.saved
     }
 
+    pub fn saved_ledger(&self) -> u64 {
+        self.trail.ledger_at(self.saved)
+    }
+
     pub fn may_post(&self) -> bool {
         self.lag.rows < self.limits.unsaved_rows
             && (self.unsaved.len() as u64) < 4 * GENERATION_LEDGERS

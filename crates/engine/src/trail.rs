@@ -47,6 +47,10 @@ impl Trail {
         Some(self.first + place as u64).filter(|it| *it >= least)
     }
 
+    pub fn ledger_at(&self, step: Step) -> u64 {
+        self.places[(step - self.first) as usize].1.sequence
+    }
+
     pub fn forget_before(&mut self, step: Step) {
         self.places.drain(..(step - self.first) as usize);
         self.first = step;

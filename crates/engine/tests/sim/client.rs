@@ -194,7 +194,9 @@ impl Client {
             driver.has_news = true;
             driver.answered
         })?;
-        let (ledger, found) = self.wait(&running, || place.lock().unwrap().take()).await??;
+        let (ledger, found) = self
+            .wait(&running, || place.lock().unwrap().take())
+            .await??;
         let least = own.max(promised * u64::from(lost_ms() == lost_before));
         assert!(
             ledger >= least,
@@ -268,7 +270,9 @@ impl Client {
         loop {
             let request = match payee {
                 Some(payee) => payment(&key, payer, payee, usd(dollars)),
-                None => (self.chain.borrow().net).remittance(NORTH, &key, payer, EAST, usd(dollars)),
+                None => {
+                    (self.chain.borrow().net).remittance(NORTH, &key, payer, EAST, usd(dollars))
+                }
             };
             let running = self.connect().await;
             let asked = self.ask_at(&running, request).await;

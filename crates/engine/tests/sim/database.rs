@@ -112,7 +112,10 @@ impl Turns {
         }
         let number = self.last.number + 1;
         (self.last, self.reserved) = (TurnName { number, token }, None);
-        let rows = call.flights.iter().map(|it| (it.id, (self.last, it.clone())));
+        let rows = call
+            .flights
+            .iter()
+            .map(|it| (it.id, (self.last, it.clone())));
         self.flights.extend(rows);
         true
     }

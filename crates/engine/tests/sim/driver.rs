@@ -400,8 +400,12 @@ async fn load(fetch: &mut Fetch, machine: &Machine) -> Option<()> {
     };
     let reads: [&Tables; 2] = machine.clock.pick(&[[&first, &second], [&second, &first]]);
     reads[0].load_phones(&mut fetch.tables.phones);
-    reads[0].books.load(&mut fetch.tables, |it| it != "balances");
-    reads[1].books.load(&mut fetch.tables, |it| it == "balances");
+    reads[0]
+        .books
+        .load(&mut fetch.tables, |it| it != "balances");
+    reads[1]
+        .books
+        .load(&mut fetch.tables, |it| it == "balances");
     fetch.heads = reads.map(|it| it.books.head.clone()).into();
     Some(())
 }

@@ -52,7 +52,11 @@ fn books_that_have_a_ledger_which_a_restart_gave_up_stop_and_answer_nobody() {
     let mut world = alone(12);
     let chain = world.chain.borrow().clone();
     assert!(ann_pays(&mut world, 0, "given up"));
-    world.twins[0].machine.holds.nodes.set(world.clock.ms() + 3_000);
+    world.twins[0]
+        .machine
+        .holds
+        .nodes
+        .set(world.clock.ms() + 3_000);
     world.pass_ms(1_000);
     let last = world.twins[0].ask(|it| it.engine.head().last.sequence);
     world.chain.replace(chain);
@@ -142,24 +146,52 @@ fn a_slow_read_of_a_number_does_not_hide_the_holder_that_it_has_got_since() {
 
 #[test]
 fn a_number_is_in_doubt_from_the_very_ledger_that_names_details_which_are_lost() {
-    let mut world = alone(9);
-    world.twins[0].machine.holds.saves.set(u64::MAX);
+    let mut world = twins(9);
+    (world.twins.iter()).for_each(|it| it.machine.holds.saves.set(u64::MAX));
     let before = world.database.backup().contacts;
-    world.start(world.client().put_contact("ann", 9));
+    world.start(world.client_of(0).put_contact("ann", 9));
     world.pass_ms(100);
     world.database.server.borrow_mut().tables.contacts = before;
     for _ in 0..200 {
-        world.start(world.client().find(9));
+        world.start(world.client_of(1).find(9));
         world.pass_ms(5);
     }
     world.run_until("the reads do not end", |it| it.clients.len() == 0);
-    assert!(is_in_doubt(&mut world, 0, 9));
-    world.twins[0].heal();
+    assert!(is_in_doubt(&mut world, 1, 9));
+    world.twins[1].heal();
     world.pass_ms(1_000);
-    assert!(is_in_doubt(&mut world, 0, 9));
+    assert!(is_in_doubt(&mut world, 1, 9));
     world.put_back_details();
     world.pass_ms(200);
-    assert!(!is_in_doubt(&mut world, 0, 9));
+    assert!(!is_in_doubt(&mut world, 1, 9));
+}
+
+#[test]
+fn appends_whose_deletion_a_restore_has_undone_are_deleted_again() {
+    let mut world = alone(14);
+    assert!(ann_pays(&mut world, 0, "once"));
+    let before = world.database.backup();
+    world.pass_ms(1_000);
+    assert!(!before.turns.flights.is_empty() && world.database.backup().turns.flights.is_empty());
+    world.database.go_back_to(before);
+    all_is_well(&mut world);
+}
+
+#[test]
+fn an_append_stays_for_twins_until_its_ledger_is_saved_also_if_a_save_fails() {
+    let mut world = alone(15);
+    let holds = world.twins[0].machine.holds.clone();
+    world.pass_ms(1_000);
+    holds.saves.set(u64::MAX);
+    assert!(ann_pays(&mut world, 0, "unsaved"));
+    let (append, _) = world.database.backup().turns.flights.pop_first().unwrap();
+    holds.nodes.set(u64::MAX);
+    holds.saves.set(0);
+    world.database.server.borrow_mut().down_until_ms = world.clock.ms() + 50;
+    world.pass_ms(2_000);
+    assert!(world.database.backup().turns.flights.contains_key(&append));
+    world.twins[0].heal();
+    all_is_well(&mut world);
 }
 
 #[test]

@@ -25,7 +25,11 @@ pub struct Answered {
 
 impl Answered {
     pub fn promised_since(&self, lost_ms: Option<u64>) -> u64 {
-        if self.promised.0 == lost_ms { self.promised.1 } else { 0 }
+        if self.promised.0 == lost_ms {
+            self.promised.1
+        } else {
+            0
+        }
     }
 }
 
@@ -88,12 +92,14 @@ pub fn blocked_customer_does_not_pay(client: &Client, payer: &str, asked_ms: u64
 
 pub fn all_is_well(world: &mut World) {
     world.run_until("the clients do not end", |it| it.clients.len() == 0);
-    // Late appends expire. An idle twin learns of one that has died only when it is asked something.
-    for twin in 0..world.twins.len() {
-        let client = world.client_of(twin);
-        world.finish(async move { client.read("ann").await });
+    // Late appends expire. An idle gateway looks at the database only when it is asked something.
+    for _ in 0..2 {
+        for twin in 0..world.twins.len() {
+            let client = world.client_of(twin);
+            world.finish(async move { client.read("ann").await });
+        }
+        world.pass_ms(LIFETIME_MS + 2_000);
     }
-    world.pass_ms(LIFETIME_MS + 4_000);
     world.chain.borrow_mut().stalled_until_ms = u64::MAX;
     world.pass_ms(4_000);
     tables_are_true(world);

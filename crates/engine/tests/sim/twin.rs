@@ -54,8 +54,8 @@ impl Twin {
             saves,
         } = &*self.machine.holds;
         for until_ms in [nodes, fetches, numbers, saves] {
- until_ms.set(0);
-}
+            until_ms.set(0);
+        }
     }
 
     pub fn tick(&self) {

@@ -69,7 +69,8 @@ fn a_twin_that_commits_all_the_time_does_not_keep_out_one_that_is_far_from_the_d
         let busy = world.client_of(0);
         world.background.spawn(async move {
             busy.clock.sleep(3 * number..3 * number + 1).await;
-            busy.pay(format!("busy {number}"), "cy", Some("cy"), 1).await;
+            busy.pay(format!("busy {number}"), "cy", Some("cy"), 1)
+                .await;
         });
     }
     world.pass_ms(100);
@@ -139,7 +140,10 @@ fn a_frozen_twin_holds_up_no_order() {
 fn the_survivor_sends_the_append_of_a_twin_that_died_as_it_committed() {
     let mut world = calm(5, 2);
     world.pass_ms(4_000);
-    let paying = |it: &World, twin| it.client_of(twin).pay("left".into(), "ann", Some("bea"), 10);
+    let paying = |it: &World, twin| {
+        it.client_of(twin)
+            .pay("left".into(), "ann", Some("bea"), 10)
+    };
     let began_ms = world.clock.ms();
     world.start(paying(&world, 0));
     world.run_until("no append is committed", |it| {
@@ -148,7 +152,10 @@ fn the_survivor_sends_the_append_of_a_twin_that_died_as_it_committed() {
     world.twins[0].kill(u64::MAX);
     let answer = world.finish(paying(&world, 1));
     let waited_ms = world.clock.ms() - began_ms;
-    assert!(is_paid(&answer) && waited_ms <= ONE_LEDGER_MS, "{waited_ms} ms");
+    assert!(
+        is_paid(&answer) && waited_ms <= ONE_LEDGER_MS,
+        "{waited_ms} ms"
+    );
 }
 
 #[test]
@@ -235,7 +242,10 @@ fn posting_waits_while_the_tables_lack_too_many_rows() {
     });
     let (last, others) = rows.split_last().unwrap();
     let before = others.iter().sum::<usize>();
-    assert!((before + 1..=before + last).contains(&TIGHT.unsaved_rows), "{rows:?}");
+    assert!(
+        (before + 1..=before + last).contains(&TIGHT.unsaved_rows),
+        "{rows:?}"
+    );
     world.twins[0].heal();
     all_is_well(&mut world);
 }

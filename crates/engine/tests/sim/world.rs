@@ -103,7 +103,10 @@ impl World {
             &mut self.database.server.borrow_mut().tables,
             self.record.borrow(),
         );
-        let lost = tables.lost.values().map(|it| (*it, record.contacts[it].clone()));
+        let lost = tables
+            .lost
+            .values()
+            .map(|it| (*it, record.contacts[it].clone()));
         tables.contacts.extend(lost);
     }
 
