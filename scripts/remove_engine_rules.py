@@ -28,6 +28,7 @@ RULES: dict[str, tuple[str, str, str]] = {
     "strange_rows_are_dropped": ("memory.rs", "if let Some(Some(read)) = steps.min() {", "if let Some(read) = steps.min().map(|it| it.unwrap_or(0)) {"),
     "start_again_from_a_strange_fetch": ("engine.rs", "self.start_from(head.clone());", ""),
     "start_again_from_a_strange_head": ("engine.rs", "if self.memory.is_strange(&head, saved) {", "if false {"),
+    "meet_a_later_head_from_a_slow_read": ("memory.rs", "(is_ahead ||", "(false && is_ahead ||"),
     "evict_only_what_is_saved": ("memory.rs", "&& self.readable() >= self.aged", "&& self.saved >= self.trail.first()"),
     "forget_the_trail_of_evicted_rows": ("memory.rs", "self.trail.forget_before(self.aged);", ""),
     "open_fetches_count": ("memory.rs", "self.fetches.oldest().unwrap_or(self.saved)", "self.saved"),
@@ -63,7 +64,7 @@ def failures() -> Counter[str]:
     if "test result" not in output.stdout:
         sys.exit(output.stderr)
     broken = re.findall(r"^seed \d+: (?:assertion .*? failed: )?([^:\n]+)", output.stdout, re.MULTILINE)
-    return Counter(broken + re.findall(r"^test (?!campaign)\w+::(\w+) \.\.\. FAILED", output.stdout, re.MULTILINE))
+    return Counter(broken + re.findall(r"^test (?!campaign::every)\w+::(\w+) \.\.\. FAILED", output.stdout, re.MULTILINE))
 
 
 def without(rule: str) -> Counter[str]:

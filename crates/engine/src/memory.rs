@@ -125,9 +125,11 @@ impl Memory {
         (fetch.heads.iter().filter(is_strange)).max_by_key(|it| it.last.sequence)
     }
 
-    /// The same for one read, which began after the step `saved`. It may just have been slow, if that is not in the trail.
+    /// The same for one read, which began after the step `saved`. If that is not in the trail, an earlier head may just be from a
+    /// slow read. A later one still counts, since twins delete the appends that it has.
     pub fn is_strange(&self, head: &Head, saved: Step) -> bool {
-        saved >= self.trail.first() && self.trail.step_of(head, saved).is_none()
+        let is_ahead = head.last.sequence > self.head().last.sequence;
+        (is_ahead || saved >= self.trail.first()) && self.trail.step_of(head, saved).is_none()
     }
 
     /// They are dropped unless they go with the rows in memory.

@@ -201,6 +201,14 @@ fn every_promise_holds_under_random_faults() {
     }
 }
 
+/// Each met a race of a few milliseconds, in which a twin decided without knowing of an append.
+#[test]
+fn runs_that_once_failed_pass() {
+    for seed in [194, 2_640, 2_986] {
+        Run::new(seed).play();
+    }
+}
+
 #[test]
 fn a_seed_gives_the_same_run_each_time() {
     assert_eq!(Run::new(7).play(), Run::new(7).play());
