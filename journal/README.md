@@ -41,6 +41,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [relaying-for-liars](relaying-for-liars.md) | A node relays out of one budget, shared equally among those who ask, so that liars cannot multiply its traffic |
 | [a-forged-vote-muted-its-node](a-forged-vote-muted-its-node.md) | Treat a statement for an impossibly distant slot as a forgery, so that one stray signature cannot silence a validator for ever |
 | [cut-off](cut-off.md) | A node finds out that it is cut off by pinging one peer at a time and polling all when one is silent. It then sends its clients elsewhere |
+| [a-full-processor-or-a-busy-moment](a-full-processor-or-a-busy-moment.md) | Late ticks slow the pace only as far as the processors have no idle time |
 | [one-pace](one-pace.md) | A network that has work always sets its own pace, and `ledger_ms` is the longest gap between ledgers. Spaced ledgers were a second protocol |
 | [late-slots-lengthen-rounds](late-slots-lengthen-rounds.md) | A round is longer by as much as earlier slots are late, in the place of three rules |
 

@@ -35,6 +35,7 @@ mod links;
 mod logging;
 mod metrics;
 mod preparer;
+mod processors;
 mod recaller;
 mod reload;
 mod restore;

@@ -19,6 +19,7 @@ use crate::inbox::{Entry, Inbox, Item};
 use crate::links::Links;
 use crate::metrics::Metrics;
 use crate::preparer::Preparer;
+use crate::processors::Processors;
 use crate::recaller::Recaller;
 use crate::safety_checker::SafetyChecker;
 use crate::watchdog::Watchdog;
@@ -83,8 +84,12 @@ impl Turns {
 
     fn take_turns(&mut self) -> Result<(), Halt> {
         let (mut entries, mut reporter) = (Vec::new(), Reporter::default());
+        let mut processors = Processors::new();
         loop {
             let began = Instant::now();
+            if let Some(percent) = processors.busy_percent_if_due(began) {
+                self.replica.note_busy_percent(percent);
+            }
             self.note_absence();
             (self.replica).note_free_bytes(*self.metrics.unbudgeted_free_bytes.lock());
             self.watchdog.clone().watch(|| self.take_in(&mut entries))?;

@@ -6,7 +6,7 @@
 //! | Pacing | Slots begin an *interval* apart, which is a fixed share of the latency |
 //! | The retransmission timeout | The *step* by which rounds are timed: half the latency, and a margin for its spread |
 //! | The congestion window | No slot begins while too many rounds are undecided, so each timeout leaves room for one slot fewer |
-//! | Explicit congestion notification | A node that is short of processors sees that in how late its ticks are, and full links in how late batches come |
+//! | Explicit congestion notification | A node that is short of processors sees that in how late its ticks are while they have no time to spare, and full links in how late batches come |
 //!
 //! So whatever slows slots down makes them fewer and their timeouts longer. Where TCP takes means, this takes medians,
 //! since some of the samples come from slots that liars led.
@@ -17,7 +17,7 @@ use std::time::Duration;
 use trellis_quorum::NodeSet;
 
 use super::limits::{
-    AVERAGED_TICKS, CROWDED_INTERVAL_MS, FEW_FIRMS, FIRST_LATENCY_MS, LARGE_NETWORK_WEIGHT,
+    AVERAGED_TICKS, CROWDED_INTERVAL_MS, FEW_FIRMS, FILLING_PERCENT, FILLING_PERCENT_IF_LARGE, FIRST_LATENCY_MS, IDLE_LATENESS_PERCENT, LARGE_NETWORK_WEIGHT,
     LATENCY_SAMPLES, MAX_INTERVAL_MS, MAX_STEP_MS, MIN_INTERVAL_MS, MOST_COUNTED_LATENESS_US,
     SLICE_MEASURE_MS,
 };
@@ -38,6 +38,8 @@ pub(super) struct Congestion {
     slice_measured_ms: u64,
     /// A running mean of how late our ticks are.
     lateness_us: u64,
+    /// How busy our processors have lately been. They count as full until the driver says otherwise.
+    busy_percent: u64,
     /// How much longer than usual a body may take, because batches are queueing on their way to us.
     queue_ms: u64,
 }
@@ -60,6 +62,7 @@ impl Congestion {
             slice_round_trip_ms: 0,
             slice_measured_ms: 0,
             lateness_us: 0,
+            busy_percent: 100,
             queue_ms: 0,
         }
     }
@@ -158,6 +161,21 @@ impl Congestion {
         self.lateness_us = (self.lateness_us * (AVERAGED_TICKS - 1) + late_us) / AVERAGED_TICKS;
     }
 
+    pub fn on_busy_percent(&mut self, percent: u64) {
+        self.busy_percent = percent;
+    }
+
+    /// Ticks are also late after a burst of our own work, or on a noisy host. Fewer slots mend neither, so that lateness
+    /// counts in full only as the processors fill.
+    fn lateness_percent(&self, view: &View) -> u64 {
+        let (from, to) = match view.spreads() {
+            true => FILLING_PERCENT_IF_LARGE,
+            false => FILLING_PERCENT,
+        };
+        let filled = self.busy_percent.clamp(from, to) - from;
+        IDLE_LATENESS_PERCENT + (100 - IDLE_LATENESS_PERCENT) * filled / (to - from)
+    }
+
     /// Full processors delay each tick many times over before they add much to a slot among distant firms.
     fn load_ms(&self, view: &View) -> u64 {
         let weight = if view.spreads() {
@@ -171,7 +189,7 @@ impl Congestion {
     /// The interval that our processors call for. In a small network, one longer than a slot takes would leave them idle.
     /// In a large one they have batches to check meanwhile, and each slot that is saved spares them a thousand messages.
     fn relief_ms(&self, view: &View, latency_ms: u64) -> u64 {
-        let load_ms = self.load_ms(view);
+        let load_ms = self.load_ms(view) * self.lateness_percent(view) / 100;
         let crowded_ms = u64::from(view.spreads()) * (2 * load_ms).min(CROWDED_INTERVAL_MS);
         load_ms.min(latency_ms).max(crowded_ms)
     }
@@ -237,7 +255,12 @@ mod tests {
     const LATENCY_MS: u64 = 600;
 
     fn aim_ms(node: &TestNode, lateness_us: u64) -> u64 {
+        aim_ms_at(100, node, lateness_us)
+    }
+
+    fn aim_ms_at(busy_percent: u64, node: &TestNode, lateness_us: u64) -> u64 {
         let mut congestion = Congestion::new();
+        congestion.on_busy_percent(busy_percent);
         congestion.on_decided(LATENCY_MS);
         (0..1_000).for_each(|_| congestion.on_tick(Duration::from_micros(lateness_us)));
         congestion.aim_ms(&node.view())
@@ -251,5 +274,16 @@ mod tests {
         assert_eq!(aim_ms(&large, 20_000), CROWDED_INTERVAL_MS);
         assert_eq!(aim_ms(&small, 20_000), LATENCY_MS);
         assert_eq!(aim_ms(&large, 150), aim_ms(&small, 150));
+    }
+
+    #[test]
+    fn late_ticks_slow_no_slots_while_processors_have_time_to_spare() {
+        let (small, mut large) = (TestNode::new(), TestNode::new());
+        large.use_forwarders();
+        let usual_ms = aim_ms(&large, 0);
+        assert_eq!(aim_ms_at(30, &large, 1_500), usual_ms);
+        assert_eq!(aim_ms_at(85, &small, 5_000), usual_ms);
+        assert!(aim_ms_at(70, &large, 1_500) > usual_ms);
+        assert_eq!(aim_ms_at(80, &large, 1_500), aim_ms(&large, 1_500));
     }
 }

@@ -44,6 +44,12 @@ pub(super) const MOST_COUNTED_LATENESS_US: u64 = 20_000;
 pub(super) const LARGE_NETWORK_WEIGHT: u64 = 3;
 /// ...and can put slots this far apart, even if each takes less. That leaves processor time for liars and for nodes that catch up.
 pub(super) const CROWDED_INTERVAL_MS: u64 = 900;
+/// Only this much of that lateness lengthens the interval, while processors have time to spare...
+pub(super) const IDLE_LATENESS_PERCENT: u64 = 10;
+/// ...and the rest comes to count as they go from this busy to this busy.
+pub(super) const FILLING_PERCENT: (u64, u64) = (85, 97);
+/// In a large network most work goes by the slot, so there it pays to keep a fifth of them free.
+pub(super) const FILLING_PERCENT_IF_LARGE: (u64, u64) = (60, 80);
 
 // Laggards.
 

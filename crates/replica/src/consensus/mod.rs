@@ -222,6 +222,10 @@ impl Consensus {
         self.congestion.on_tick(late);
     }
 
+    pub fn on_busy_percent(&mut self, percent: u64) {
+        self.congestion.on_busy_percent(percent);
+    }
+
     /// Whether the next slot to begin waits for something to do.
     pub fn is_resting(&self) -> bool {
         let mut schedules = self.slots.iter().map(|open| &open.schedule);

@@ -33,7 +33,7 @@ pub struct Tuning {
     pub spread_from_nodes: usize,
     /// The time between overlapping slots, as a percentage of the time that one takes.
     pub slot_interval_percent: u64,
-    /// That time is also no less than this many times the mean lateness of our ticks.
+    /// That time is also no less than this many times the mean lateness of our ticks, if the processors are full.
     pub lateness_factor: u64,
     /// What a charter's `ledger_ms` of 0 stands for: the longest gap between ledgers. It keeps close times and presence roughly current.
     pub rest_ms: u64,

@@ -308,6 +308,11 @@ impl Replica {
         }
     }
 
+    /// Tells how busy our processors have lately been. Without it, every late tick is taken to show that they are full.
+    pub fn note_busy_percent(&mut self, percent: u64) {
+        self.consensus.on_busy_percent(percent);
+    }
+
     /// Call it before each turn. Without it, a node whose turns come late cannot tell its peers' silence from its own deafness.
     pub fn note_listened(&mut self, listened: Listened) {
         self.liveness.on_listened(listened, self.deadline());
