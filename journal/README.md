@@ -62,6 +62,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [acknowledged-batches](acknowledged-batches.md) | A leader lists only what a quorum has acknowledged, so no lane needs blame. |
 | [early-listing](early-listing.md) | A leader lists a punctual firm's newest batches before they are acknowledged, which wins back 160 ms |
 | [admission-by-the-window](admission-by-the-window.md) | The lane's window and a backlog for retries take the place of the admission controller and slow start |
+| [packing-batches](packing-batches.md) | Pack batches and ledgers with LZ4, for peers that say in their handshake that they can unpack |
 | [one-copy-of-an-append](one-copy-of-an-append.md) | A second node watches an append, and gets a copy only if the first is late |
 | [little-work-for-a-proven-liar](little-work-for-a-proven-liar.md) | Held back: for 30 s after a node has contradicted itself, relay nothing to it and ration its requests |
 | [pausing-after-a-refusal](pausing-after-a-refusal.md) | Clients pause for 100 ms after a refusal. A bound on what a node admits lost, so the backlog stays |

@@ -55,7 +55,8 @@ impl Reading {
             Some(group) => read(&format!("/sys/fs/cgroup{group}/cpu.stat")),
             None => read("/sys/fs/cgroup/cpu/cpu.stat"),
         };
-        let throttles = (quota.lines()).find_map(|it| it.strip_prefix("nr_throttled ")?.parse().ok());
+        let throttles =
+            (quota.lines()).find_map(|it| it.strip_prefix("nr_throttled ")?.parse().ok());
         Reading {
             at: Instant::now(),
             idle: mean_idle(&read("/proc/stat"), allowed()),

@@ -58,3 +58,5 @@ pub const MIN_LEDGER_HEADER: &str = "trellis-min-ledger";
 pub const TIP_HEADER: &str = "trellis-tip";
 /// The header by which a reply names the node's network: the hash of its genesis.
 pub const NETWORK_HEADER: &str = "trellis-network";
+/// The content coding in which a whole ledger can be had: its length in four bytes, lowest first, and then one LZ4 block.
+pub const PACKED_CODING: &str = "trellis-lz4";

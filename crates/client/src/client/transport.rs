@@ -8,12 +8,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::header::{
+    ACCEPT_ENCODING, AUTHORIZATION, CONTENT_ENCODING, CONTENT_TYPE, HeaderName, HeaderValue,
+};
 use hyper::http::uri::{Authority, Scheme};
 use hyper::{Method, Request, Response, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use lz4_flex::block::{self as lz4, DecompressError};
 use parking_lot::{Mutex, MutexGuard};
 use rustls::RootCertStore;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
@@ -23,7 +26,9 @@ use tokio::time::{Instant, timeout_at};
 use trellis_ledger::Hash;
 use trellis_ledger::trust::FollowError;
 
-use crate::api::{ApiError, ErrorCode, MIN_LEDGER_HEADER, NETWORK_HEADER, TIP_HEADER};
+use crate::api::{
+    ApiError, ErrorCode, MIN_LEDGER_HEADER, NETWORK_HEADER, PACKED_CODING, TIP_HEADER,
+};
 
 /// The largest ledger that a charter can allow, with room for its header and manifest.
 pub const MAX_REPLY_BYTES: usize = 64 << 20;
@@ -327,7 +332,10 @@ impl Client {
         most: usize,
     ) -> Result<Option<Vec<u8>>, ClientError> {
         let mut deadline = self.deadline(Duration::ZERO);
-        let (mut body, mut bytes) = (self.send(path, None, deadline).await?, Vec::new());
+        let mut request = self.request(path)?;
+        (request.headers_mut()).insert(ACCEPT_ENCODING, HeaderValue::from_static(PACKED_CODING));
+        let (head, mut body) = self.exchange(request, deadline).await?.into_parts();
+        let mut bytes = Vec::new();
         while let Some(frame) = self
             .in_time(deadline, async { body.frame().await.transpose() })
             .await?
@@ -340,6 +348,9 @@ impl Client {
             if bytes.len() / PROGRESS_BYTES > before / PROGRESS_BYTES {
                 deadline = self.deadline(Duration::ZERO);
             }
+        }
+        if (head.headers.get(CONTENT_ENCODING)).is_some_and(|it| it == PACKED_CODING) {
+            return unpack_within(&bytes, most).map_err(|error| self.garbled(error));
         }
         bytes.shrink_to_fit();
         Ok(Some(bytes))
@@ -356,11 +367,22 @@ impl Client {
         body: Option<(&'static str, Bytes)>,
         deadline: Instant,
     ) -> Result<Incoming, ClientError> {
+        let mut request = self.request(path)?;
+        if let Some((media_type, bytes)) = body {
+            *request.method_mut() = Method::POST;
+            request
+                .headers_mut()
+                .insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
+            *request.body_mut() = Full::new(bytes);
+        }
+        Ok(self.exchange(request, deadline).await?.into_body())
+    }
+
+    fn request(&self, path: &str) -> Result<Request<Full<Bytes>>, ClientError> {
         let Shared {
             scheme,
             authority,
             authorization,
-            http,
             ..
         } = &*self.shared;
         let uri = Uri::builder()
@@ -378,21 +400,25 @@ impl Client {
             self.min_ledger()
                 .map(|ledger| (HeaderName::from_static(MIN_LEDGER_HEADER), ledger.into())),
         );
-        if let Some((media_type, bytes)) = body {
-            *request.method_mut() = Method::POST;
-            request
-                .headers_mut()
-                .insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
-            *request.body_mut() = Full::new(bytes);
-        }
-        let reply: Response<Incoming> = self.in_time(deadline, http.request(request)).await?;
+        Ok(request)
+    }
+
+    /// A reply that is no success becomes an error.
+    async fn exchange(
+        &self,
+        request: Request<Full<Bytes>>,
+        deadline: Instant,
+    ) -> Result<Response<Incoming>, ClientError> {
+        let reply = self
+            .in_time(deadline, self.shared.http.request(request))
+            .await?;
         self.check_network(&reply)?;
         let tip = reply.headers().get(TIP_HEADER);
         if let Some(tip) = tip.and_then(|tip| tip.to_str().ok()?.parse().ok()) {
             self.note_ledger(tip);
         }
         if reply.status().is_success() {
-            return Ok(reply.into_body());
+            return Ok(reply);
         }
         Err(ClientError::Api(
             self.parse(&self.read(reply.into_body(), deadline).await?)?,
@@ -495,4 +521,25 @@ fn connector(
     tcp.set_nodelay(true);
     tcp.set_connect_timeout(Some(timeout));
     Ok(tls.https_or_http().enable_http2().wrap_connector(tcp))
+}
+
+/// `None` if it would come to more than `most`.
+fn unpack_within(packed: &[u8], most: usize) -> Result<Option<Vec<u8>>, DecompressError> {
+    let (length, block) = lz4::uncompressed_size(packed)?;
+    let unpack = || lz4::decompress(block, length);
+    (length <= most).then(unpack).transpose()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_packed_download_is_bounded_by_what_it_unpacks_to() {
+        let packed = lz4::compress_prepend_size(&[7; 5_000]);
+        assert_eq!(unpack_within(&packed, 5_000).unwrap(), Some(vec![7; 5_000]));
+        assert_eq!(unpack_within(&packed, 4_999).unwrap(), None);
+        let understated = [&100u32.to_le_bytes(), &packed[4..]].concat();
+        assert!(unpack_within(&understated, 5_000).is_err());
+    }
 }

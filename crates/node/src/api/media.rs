@@ -3,8 +3,9 @@
 use std::convert::Infallible;
 
 use axum::extract::FromRequestParts;
-use axum::http::header::{ACCEPT, HeaderValue};
+use axum::http::header::{ACCEPT, ACCEPT_ENCODING, HeaderValue};
 use axum::http::request::Parts;
+use trellis_client::api::PACKED_CODING;
 
 pub(crate) const JSON: &str = "application/json";
 pub(crate) const BYTES: &str = "application/octet-stream";
@@ -14,6 +15,7 @@ pub(crate) const LINES: &str = "application/x-ndjson";
 /// What a client takes. Generated clients know only the commonest media types, so whatever is text can be had as that.
 pub(crate) struct Accepts {
     only_plain_text: bool,
+    pub can_unpack: bool,
 }
 
 impl<S: Sync> FromRequestParts<S> for Accepts {
@@ -24,7 +26,11 @@ impl<S: Sync> FromRequestParts<S> for Accepts {
             .headers
             .get(ACCEPT)
             .is_some_and(|types| types == "text/plain");
-        Ok(Accepts { only_plain_text })
+        let can_unpack = (parts.headers.get(ACCEPT_ENCODING)).is_some_and(|it| it == PACKED_CODING);
+        Ok(Accepts {
+            only_plain_text,
+            can_unpack,
+        })
     }
 }
 

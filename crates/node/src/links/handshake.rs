@@ -104,6 +104,15 @@ impl Handshaker {
         })
     }
 
+    /// It then dials as a node does that is older than packing.
+    #[cfg(test)]
+    pub fn unable_to_unpack(mut self) -> Handshaker {
+        let mut config = (**self.connector.config()).clone();
+        config.alpn_protocols.clear();
+        self.connector = Arc::new(config).into();
+        self
+    }
+
     #[cfg(test)]
     pub async fn dial(
         &self,
@@ -206,6 +215,10 @@ impl Handshaker {
 }
 
 impl Connection {
+    pub fn can_unpack(&self) -> bool {
+        self.stream.get_ref().1.alpn_protocol() == Some(tls::PACKING)
+    }
+
     /// Moves the socket to the thread that calls this, and fits it to its channel.
     pub fn move_to_this_thread(
         mut self,

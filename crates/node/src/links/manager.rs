@@ -206,7 +206,8 @@ impl LinkManager {
 
     /// Makes a link of one peer's three connections, which lasts until any of them fails.
     pub fn open(self: &Arc<Self>, connections: [Connection; 3], origin: Origin) {
-        let link = Arc::new(Link::new(connections[0].peer, origin));
+        let can_unpack = connections.iter().all(Connection::can_unpack);
+        let link = Arc::new(Link::new(connections[0].peer, origin, can_unpack));
         self.review(link.clone());
         if !self.table.insert(&link) {
             return;

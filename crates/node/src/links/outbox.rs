@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use trellis_ledger::PublicKey;
 use trellis_replica::{Channel, Message, Position};
 
-use super::compression::{COMPRESSED, compress};
+use super::compression::{COMPRESSED, compress, pack};
 
 /// An outbox that holds this much takes no more. A broadcast's bytes are shared by all the outboxes that hold it.
 const FULL_BYTES: [usize; 3] = [1 << 20, 16 << 20, 8 << 20];
@@ -65,6 +65,20 @@ impl Frame {
                 .then(|| FINGERPRINTER.hash_one(&bytes)),
             bytes: bytes.into(),
             position,
+        }
+    }
+
+    /// The same for a peer that can unpack, if that is shorter: the packed length, the unpacked one, and the packed bytes.
+    pub fn packed(&self, sender: &PublicKey) -> Frame {
+        let (length, encoded) = self.bytes.split_at(LENGTH_BYTES);
+        let packed = pack(encoded, sender);
+        if LENGTH_BYTES + packed.len() >= encoded.len() {
+            return self.clone();
+        }
+        let prefix = (packed.len() as u32 | COMPRESSED).to_le_bytes();
+        Frame {
+            bytes: [&prefix, length, &packed].concat().into(),
+            ..*self
         }
     }
 

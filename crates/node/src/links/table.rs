@@ -12,6 +12,7 @@ use trellis_ledger::PublicKey;
 use trellis_replica::{Channel, Input, Message, SLOW_REPLY_MS};
 
 use super::allowance::Allowance;
+use super::compression::is_worth_packing;
 use super::outbox::{Frame, Outbox};
 use crate::hooks::{Hooks, Interceptor};
 use crate::inbox::{Inbox, Item};
@@ -44,6 +45,7 @@ pub(super) enum Origin {
 pub(super) struct Link {
     pub peer: PublicKey,
     pub origin: Origin,
+    can_unpack: bool,
     since: Instant,
     /// Whether the peer has been in our map while this link was up. A seed that has not is sent only requests.
     has_been_member: AtomicBool,
@@ -56,7 +58,7 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(peer: PublicKey, origin: Origin) -> Link {
+    pub fn new(peer: PublicKey, origin: Origin, can_unpack: bool) -> Link {
         let (since, outboxes, ended) = (
             Instant::now(),
             Channel::ALL.map(Outbox::new),
@@ -66,6 +68,7 @@ impl Link {
         Link {
             peer,
             origin,
+            can_unpack,
             since,
             has_been_member,
             outboxes,
@@ -201,6 +204,7 @@ impl LinkTable {
 
     fn fan_out(&self, to: &[PublicKey], message: &Message, at: Instant) {
         let (channel, frame) = (message.channel(), Frame::new(message, &self.me));
+        let packed = is_worth_packing(message).then(|| frame.packed(&self.me));
         let links = self.links.read();
         for link in to.iter().filter_map(|peer| links.get(peer)) {
             if !link.has_been_member() && !is_request(message) {
@@ -213,6 +217,7 @@ impl LinkTable {
                 .interceptor
                 .as_ref()
                 .map_or(Duration::ZERO, |interceptor| interceptor.delay(&link.peer));
+            let frame = (packed.as_ref().filter(|_| link.can_unpack)).unwrap_or(&frame);
             if !link.outbox(channel).push(frame.clone(), at, delay) {
                 self.metrics.dropped_messages.add(channel, 1);
             }

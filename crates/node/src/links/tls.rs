@@ -25,6 +25,9 @@ use trellis_ledger::{PublicKey, SecretKey};
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const PRIVATE_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
+/// The application protocol (RFC 7301) of nodes that can unpack. An older node names none, and links all the same.
+pub(super) const PACKING: &[u8] = b"trellis-lz4";
+
 /// Using the node's key here is safe: all else that it signs is 32 bytes long, and what TLS signs never is.
 pub(super) fn endpoints(key: &SecretKey) -> Result<(TlsConnector, TlsAcceptor), Error> {
     // ring has no post-quantum key exchange, but builds anywhere in seconds. All on a link is shared with every member.
@@ -55,6 +58,8 @@ pub(super) fn endpoints(key: &SecretKey) -> Result<(TlsConnector, TlsAcceptor), 
         .with_client_cert_verifier(verifier)
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
     server.send_tls13_tickets = 0;
+    client.alpn_protocols = vec![PACKING.into()];
+    server.alpn_protocols = vec![PACKING.into()];
     Ok((Arc::new(client).into(), Arc::new(server).into()))
 }
 

@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use trellis_replica::{Channel, Message};
 
-use super::compression::{COMPRESSED, decompress};
+use super::compression::{COMPRESSED, decompress, unpack};
 use super::handshake::{Connection, LinkError, Stream};
 use super::heartbeat::{Traffic, heartbeat};
 use super::outbox::{Frame, LENGTH_BYTES};
@@ -110,23 +110,30 @@ async fn read(
         let prefix = reader.read_u32_le().await?;
         traffic.note_read();
         let length = (prefix & !COMPRESSED) as usize;
-        if length > channel.max_message_bytes() {
+        let is_compressed = prefix & COMPRESSED != 0;
+        let unpacked = match is_compressed && channel != Channel::Votes {
+            true => Some(reader.read_u32_le().await? as usize),
+            false => None,
+        };
+        // Packing saves bytes on the link, and neither work nor memory.
+        let weight = length.max(unpacked.unwrap_or(0));
+        if weight > channel.max_message_bytes() {
             return Err(LinkError::Protocol(
                 "a message longer than its channel allows",
             ));
         }
-        allowance.pace(length).await;
-        table
-            .metrics
-            .received_bytes
-            .add(channel, LENGTH_BYTES + length);
+        allowance.pace(weight).await;
+        table.metrics.received_bytes.add(
+            channel,
+            LENGTH_BYTES + unpacked.map_or(0, |_| LENGTH_BYTES) + length,
+        );
         table.metrics.received_messages.add(channel, 1);
         let mut body = (&mut reader).take(length as u64);
         if channel == Channel::History && !link.awaits_reply() {
             tokio::io::copy(&mut body, &mut tokio::io::sink()).await?;
             continue;
         }
-        let place = allowance.place(length).await;
+        let place = allowance.place(weight).await;
         let mut bytes = Vec::with_capacity(length);
         while bytes.len() < length {
             if body.read_buf(&mut bytes).await? == 0 {
@@ -137,9 +144,10 @@ async fn read(
         if channel == Channel::History {
             link.note_reply();
         }
-        let bytes = match prefix & COMPRESSED {
-            0 => Some(bytes),
-            _ => decompress(&bytes, &link.peer),
+        let bytes = match unpacked {
+            Some(unpacked) => unpack(&bytes, unpacked, &link.peer),
+            None if is_compressed => decompress(&bytes, &link.peer),
+            None => Some(bytes),
         };
         let message = bytes
             .and_then(|bytes| Message::decode(&bytes).ok())

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use axum::Json;
-use axum::response::Response;
+use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, VARY};
+use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use trellis_client::api::{
-    Amount, AssetTotal, HeaderPage, LedgerInfo, LedgerTotals, PaymentInfo, PaymentPage,
-    SealedHeader,
+    Amount, AssetTotal, HeaderPage, LedgerInfo, LedgerTotals, PACKED_CODING, PaymentInfo,
+    PaymentPage, SealedHeader,
 };
 use trellis_ledger::accounts::Payee;
 use trellis_ledger::trust::TrustMap;
@@ -17,7 +18,7 @@ use utoipa::IntoParams;
 use super::{RawBytes, page_size};
 use crate::api::context::Context;
 use crate::api::failure::{Failure, InPath, InQuery};
-use crate::api::media::BYTES;
+use crate::api::media::{Accepts, BYTES};
 
 /// A page of payments ends early once it has this many inputs and outputs.
 const FULL_PAGE_PARTS: usize = 10_000;
@@ -183,14 +184,17 @@ fn totals(ledger: &Ledger) -> Vec<AssetTotal> {
 pub(super) async fn ledger_bytes(
     api: Context,
     InPath(sequence): InPath<u64>,
+    accepts: Accepts,
 ) -> Result<Response, Failure> {
     let view = api.served().await?;
     api.work(move |api| {
-        api.download(
-            view.tip.sequence,
-            BYTES,
-            encode(&api.ledger(&view, sequence)?),
-        )
+        let bytes = encode(&api.ledger(&view, sequence)?);
+        let packed = (accepts.can_unpack).then(|| lz4_flex::compress_prepend_size(&bytes));
+        let mut packed = packed.filter(|it| it.len() < bytes.len());
+        packed.iter_mut().for_each(Vec::shrink_to_fit);
+        let coding = (packed.is_some()).then_some([(CONTENT_ENCODING, PACKED_CODING)]);
+        let reply = api.download(view.tip.sequence, BYTES, packed.unwrap_or(bytes))?;
+        Ok((coding, [(VARY, ACCEPT_ENCODING)], reply).into_response())
     })
     .await
 }
