@@ -806,7 +806,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1681](bug-1681-a-slow-clock-hides-a-stall.md) | A slow clock hides that a wallet's first node is stalled |
 | [1701](bug-1701-a-late-twin-gave-a-number-two-owners.md) | A late twin gave a phone number two owners |
 | [1702](bug-1702-a-slow-copy-quoted-a-withdrawn-price.md) | A copy with a slow clock quoted a withdrawn price |
-| [1703](bug-1703-a-slow-copy-says-not-found.md) | A copy with a slow clock says `not_found` for a new hold (open) |
+| [1703](bug-1703-a-slow-copy-says-not-found.md) | A copy with a slow clock said `not_found` for a new hold |
 | [1704](bug-1704-a-fast-clock-declines-a-held-remittance.md) | A fast clock at the payee's firm declines a held remittance (open) |
 | [1721](bug-1721-a-left-out-node-hid-an-old-restart.md) | A left-out node hid an old restart |
 | [1722](bug-1722-a-devnet-died-beside-another-network.md) | A devnet died beside another network |

@@ -1,4 +1,4 @@
-# Bug 1703: a copy with a slow clock says `not_found` for a new hold (open)
+# Bug 1703: a copy with a slow clock says `not_found` for a new hold
 
 **Found by** an independent check of clients' requests against the promises. Release 0.2.0 has it too.
 
@@ -6,6 +6,6 @@
 
 **The cause** is that of [bug 1702](bug-1702-a-slow-copy-quoted-a-withdrawn-price.md). `Books::await_the_present` takes a ledger for new if its close time is past the gateway's own clock.
 
-**Why it is open.** No fix was tried. The proof that needs no clock is an append of the gateway's own, as in `Intake::await_the_present`. But the books lie below the writer, and about ten callers share this wait, reads among them. Each `not_found` would then need an append, which a copy beside a busier gateway may not get into the ledger.
+**The fix.** The wait is now for an append of the gateway's own, which needs no clock. That had been out of reach while the books lay below the writer, and the engine has both. A copy whose appends a busier gateway keeps out says `try_later` in place of `not_found`.
 
-**The test** is in `tests/gateway/wrong_clocks.test.js`, and is expected to fail.
+**The test** is in `tests/gateway/wrong_clocks.test.js`, where it had been expected to fail.

@@ -30,7 +30,7 @@ async function setClockBack(t, { gateways: [gateway] }, seconds) {
   gateway.options.env = { ...process.env, ...(await slowClock(annex, seconds)) };
 }
 
-knownBug(1703, test)("a copy that lags and has a slow clock denies no hold that has been answered", { timeout: 600_000 }, async (t) => {
+test("a copy that lags and has a slow clock denies no hold that has been answered", { timeout: 600_000 }, async (t) => {
   const link = await relayTo(site, network.nodes[0].api);
   const copy = await cloneOf(north, "copy", [link.url]);
   await setClockBack(t, copy, 4);

@@ -116,14 +116,6 @@ impl Reader {
         self.known = head.addresses;
     }
 
-    /// For a reader that has learned every address of the books at `head`, and will itself read each later ledger. It then meets
-    /// each new address before the books do, and so may read ahead of their posting.
-    pub fn read_ahead_from(&mut self, head: &Head) {
-        if self.known >= head.addresses {
-            self.known = u64::MAX;
-        }
-    }
-
     fn watch(&mut self, address: &PublicKey) {
         self.addresses.insert(&address.0[..Reader::PREFIX_BYTES]);
     }

@@ -67,7 +67,6 @@ impl Engine {
             JoinSet::new(),
         );
         let intake = Intake::new(books.clone(), nodes.clone(), metrics.clone(), &mut tasks);
-        tasks.spawn(intake.clone().wake_network_when_wanted(books.clone()));
         let follower = Follower::new(books.clone(), config, metrics.clone());
         let sweeper = Sweeper {
             books: books.clone(),

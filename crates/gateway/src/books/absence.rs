@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::Books;
-use crate::clock::now_ms;
 use crate::database::DatabaseError;
 use crate::error::{ErrorCode, Reply};
 
@@ -24,21 +23,16 @@ impl Books {
         find().await
     }
 
-    /// Returns once the books have a ledger that closed since it was called. It wakes a resting network.
+    /// Returns once the books, and their tables, have every ledger that had closed when it was called. No clock can tell that, so
+    /// it takes an append, which also wakes a resting network.
     pub async fn await_the_present(&self) -> Reply<()> {
-        let (asked_ms, mut postings) = (now_ms(), self.postings());
-        self.progress.ledger_wanted.notify_one();
-        let posted = postings.wait_for(|head| head.close_time_ms >= asked_ms);
-        if tokio::time::timeout(NEXT_LEDGER_TIME, posted)
-            .await
-            .is_err()
-        {
-            return Err(DatabaseError::Behind.into());
-        }
-        Ok(())
-    }
-
-    pub(crate) async fn until_a_ledger_is_wanted(&self) {
-        self.progress.ledger_wanted.notified().await;
+        let present = async {
+            self.working.catch_up().await?;
+            let (ledger, mut saves) = (self.working.head().last.sequence, self.postings());
+            let _ = saves.wait_for(|head| head.last.sequence >= ledger).await;
+            Ok(())
+        };
+        let present = tokio::time::timeout(NEXT_LEDGER_TIME, present).await;
+        present.map_err(|_| DatabaseError::Behind)?
     }
 }

@@ -48,8 +48,6 @@ pub struct Progress {
     pub postings: watch::Sender<Arc<Head>>,
     /// The last ledger of books that cannot post the next, and why not.
     pub stop: Mutex<Option<(u64, String)>>,
-    /// A request waits for the next ledger, which a resting network would close only after 8 s.
-    pub ledger_wanted: tokio::sync::Notify,
     pub uncredited: watch::Sender<Arc<Uncredited>>,
 }
 
@@ -63,7 +61,6 @@ impl Progress {
             saving_seconds: crate::metrics::seconds(),
             postings: watch::Sender::new(head),
             stop: Mutex::default(),
-            ledger_wanted: Default::default(),
             uncredited: watch::Sender::new(uncredited.into()),
         }
     }

@@ -116,6 +116,7 @@ pub use self::treasury::TreasuryFilter;
 pub use self::webhooks::{Body, Fate, Leased, ReplayRequest, Replayed, Run, WebhookPage};
 pub(crate) use self::working::Author;
 use self::working::WorkingSet;
+pub use self::working::grounds;
 use crate::database::Database;
 use crate::keys::Keys;
 use crate::seeds::Seeds;

@@ -6,14 +6,14 @@ mod writing;
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
-use trellis_books::{Asked, Authority, Decision, Grounds, Request, Stamp};
+use trellis_books::{Asked, Decision, Grounds, Request};
 use trellis_client::Client;
 use trellis_engine::Unanswered;
 pub use trellis_engine::{Outcome, SentTransfer};
@@ -22,19 +22,13 @@ use self::asker::{Asker, Listener, Times};
 use self::late_trades::{Bargain, LateTrades};
 use self::writing::Writing;
 use crate::books::Books;
+pub use crate::books::grounds;
 use crate::error::{ApiError, ErrorCode};
 use crate::metrics::Metrics;
 use crate::submitter::appends;
 
 /// How long a copy whose appends keep losing asks balancers to stay away.
 const STARVED_TIME: Duration = Duration::from_secs(10);
-const WAKING_TIME: Duration = Duration::from_secs(10);
-
-/// The grounds of a request that has just come. Keep them through all its attempts.
-pub fn grounds(authority: impl Into<Authority>) -> Grounds {
-    static NEXT: AtomicU64 = AtomicU64::new(1);
-    Grounds::new(authority.into(), Stamp(NEXT.fetch_add(1, Ordering::SeqCst)))
-}
 
 #[derive(Clone)]
 pub struct Intake {
@@ -100,20 +94,6 @@ impl Intake {
             .ask(Request::CatchUp, grounds, deadline)
             .await?
             .decision)
-    }
-
-    /// One empty append at a time, however many requests wait.
-    pub async fn wake_network_when_wanted(self, books: Arc<Books>) -> Infallible {
-        loop {
-            books.until_a_ledger_is_wanted().await;
-            let _ = self
-                .ask(
-                    Request::Ping,
-                    &grounds(Authority::Gateway),
-                    Instant::now() + WAKING_TIME,
-                )
-                .await;
-        }
     }
 
     /// Fails while a busier copy of the gateway, on another database, keeps this one's appends out of the ledger.

@@ -17,7 +17,7 @@ use std::sync::mpsc::{Sender, channel};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use trellis_books::rows::{Address, Answered, Head};
-use trellis_books::{Asked, Books as Rows, Id, Stop};
+use trellis_books::{Asked, Authority, Books as Rows, Grounds, Id, Request, Stamp, Stop};
 use trellis_engine::{
     Asker, Engine, Limits, Look, Outcome, ReadLedger, Step, Unanswered, Unposted,
 };
@@ -31,6 +31,12 @@ use super::memory::Trust;
 use super::news::LatestNews;
 use crate::database::{Database, DatabaseError, Result, Session};
 use crate::error::{ApiError, ErrorCode, Reply};
+
+/// The grounds of a request that has just come. Keep them through all its attempts.
+pub fn grounds(authority: impl Into<Authority>) -> Grounds {
+    static NEXT: AtomicU64 = AtomicU64::new(1);
+    Grounds::new(authority.into(), Stamp(NEXT.fetch_add(1, Ordering::SeqCst)))
+}
 
 /// Its threads end when it is dropped.
 pub struct WorkingSet {
@@ -186,9 +192,18 @@ impl WorkingSet {
     /// The answer under `id`, once that is not pending. It passes no fence, so the caller must have seen it pending.
     pub async fn watch(&self, id: Id) -> Reply<Option<Answered>> {
         let (reply, answer) = oneshot::channel();
-        self.send(Input::Watch(id, Box::new(Watching(reply))));
+        self.send(Input::Watch(id, Box::new(Waiting(reply))));
         let outcome = answer.await.expect("no watch panics");
         Ok(outcome.map_err(|why| self.explain(why))?.answer)
+    }
+
+    /// Returns once memory has a ledger that closed since it was called.
+    pub async fn catch_up(&self) -> Reply<()> {
+        let (reply, answer) = oneshot::channel();
+        let (request, grounds) = (Request::CatchUp, grounds(Authority::Gateway));
+        self.ask(Asked { request, grounds }, Waiting(reply));
+        let outcome = answer.await.expect("no request panics");
+        outcome.map(drop).map_err(|why| self.explain(why))
     }
 
     /// The newest head, even if that is behind, and a read of the database that is no newer.
@@ -280,9 +295,9 @@ impl<F: FnMut(&mut Rows) -> T + Send, T: Send> Look for Looking<F, T> {
     }
 }
 
-struct Watching(oneshot::Sender<std::result::Result<Outcome, Unanswered>>);
+struct Waiting(oneshot::Sender<std::result::Result<Outcome, Unanswered>>);
 
-impl Asker for Watching {
+impl Asker for Waiting {
     fn is_waiting(&self) -> bool {
         !self.0.is_closed()
     }
