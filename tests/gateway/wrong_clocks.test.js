@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { knownBug } from "../known_bugs.js";
 import { slowClock } from "../slow_clock.js";
@@ -12,6 +13,8 @@ import { cloneOf } from "./setbacks.js";
 
 /** These bugs show only if two steps fit into the clock's error. One round that shows them ends the test. */
 const ROUNDS = 20;
+/** For this long a copy's node is out of reach, unless the copy answers sooner. */
+const LAG_MS = 1_500;
 
 let site, network, north;
 before(async () => {
@@ -41,7 +44,9 @@ test("a copy that lags and has a slow clock denies no hold that has been answere
     await eventually("the copy has a new ledger", () => copy.call("GET", `/v1/holds/${earlier}`));
     const release = link.hold();
     const { id } = await hold();
-    const { body } = await copy.send("POST", `/v1/holds/${id}/capture`, {}, { key: id }).finally(release);
+    const capture = copy.send("POST", `/v1/holds/${id}/capture`, {}, { key: id });
+    await Promise.race([capture, sleep(LAG_MS)]).finally(release);
+    const { body } = await capture;
     assert.notEqual(body.code, "not_found");
   }
 });
