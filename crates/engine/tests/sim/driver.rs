@@ -33,6 +33,8 @@ pub struct Machine {
     pub holds: Rc<Holds>,
     /// How long after their close it gets ledgers.
     pub lag_ms: u64,
+    /// How much longer its exchanges take to reach the database.
+    pub distance_ms: Rc<Cell<u64>>,
     pub limits: Limits,
 }
 
@@ -376,7 +378,11 @@ impl Driver {
             (reply, server.tables.books.head.clone())
         };
         self.spawn(
-            async |machine| machine.database.statement(run).await,
+            async |machine| {
+                let there_ms = machine.clock.ms() + machine.distance_ms.get();
+                machine.clock.until(|| machine.clock.ms() >= there_ms).await;
+                machine.database.statement(run).await
+            },
             move |driver, result| {
                 let reply = result.map(|(reply, head)| {
                     let floor = driver.freshness.floor(&call, &reply, &head);

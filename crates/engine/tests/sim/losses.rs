@@ -1,6 +1,7 @@
 //! Losses that random faults seldom bring about.
 
 use trellis_books::{Decision, Stop};
+use trellis_engine::Limits;
 
 use crate::client::is_paid;
 use crate::clock::Clock;
@@ -132,15 +133,18 @@ fn a_number_is_never_nobodys_at_a_twin_that_has_yet_to_post_its_holders_new_name
 
 #[test]
 fn a_slow_read_of_a_number_does_not_hide_the_holder_that_it_has_got_since() {
-    let mut world = twins(8);
+    let mut world = World::new(Clock::new(8), &[5, 5], Limits::default());
     // So that the other twin's saves are never ahead of it.
     world.twins[0].machine.holds.saves.set(u64::MAX);
     world.twins[1].machine.holds.numbers.set(u64::MAX);
     world.background.spawn(world.client_of(1).find(9));
     world.pass_ms(100);
+    // Or it would ask again, and so have the number read again.
+    world.background = Default::default();
     give_number(&mut world, "ann", 9);
-    world.pass_ms(5_000);
+    world.pass_ms(3_000);
     world.twins[1].heal();
+    world.pass_ms(1);
     assert!(!is_in_doubt(&mut world, 1, 9));
 }
 

@@ -63,12 +63,12 @@ fn a_twin_that_commits_all_the_time_does_not_keep_out_one_that_is_far_from_the_d
         ..Limits::default()
     };
     let mut world = World::new(Clock::new(2), &[5, 5], limits);
-    world.database.server.borrow_mut().delay_ms = 5..15;
+    world.twins[1].machine.distance_ms.set(30);
     // A full group is decided at once, so the first twin always has a turn under way.
-    for number in 0..1_000 {
+    for number in 0..400 {
         let busy = world.client_of(0);
         world.background.spawn(async move {
-            busy.clock.sleep(3 * number..3 * number + 1).await;
+            busy.clock.sleep(10 * number..10 * number + 1).await;
             busy.pay(format!("busy {number}"), "cy", Some("cy"), 1)
                 .await;
         });
@@ -201,6 +201,30 @@ fn no_turn_waits_for_a_number_that_was_known_when_its_order_came() {
     world.twins[0].machine.holds.fetches.set(u64::MAX);
     world.pass_ms(150);
     assert_eq!(world.database.backup().turns.flights.len(), 2);
+}
+
+#[test]
+fn a_twin_that_passes_over_the_ledger_with_a_transfers_result_tells_it_at_once() {
+    let mut watched = 0;
+    for seed in 0..10 {
+        let mut world = calm(seed, 2);
+        let requests = |it: &World| it.record.borrow().counts["requests"];
+        let before = requests(&world);
+        world.pass_ms(13 * seed);
+        world.start(world.client_of(1).pay("remittance".into(), "ann", None, 1));
+        world.run_until("it is neither pending nor paid", |it| {
+            requests(it) == before + 2 || it.clients.len() == 0
+        });
+        watched += world.clients.len();
+        world.pass_ms(1);
+        world.twins[1].machine.holds.nodes.set(u64::MAX);
+        world.pass_ms(1_000);
+        let client = world.client_of(1);
+        world.finish(async move { client.read("ann").await });
+        world.pass_ms(50);
+        assert_eq!(world.clients.len(), 0, "seed {seed}");
+    }
+    assert!(watched > 0);
 }
 
 #[test]

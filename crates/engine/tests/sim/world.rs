@@ -55,6 +55,7 @@ impl World {
                 answered: answered.clone(),
                 holds: Rc::default(),
                 lag_ms,
+                distance_ms: Rc::default(),
                 limits,
             })
         });
