@@ -157,6 +157,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [full-appends](full-appends.md) | Fill each append whatever waits beside its requests, and keep fetches out of the way |
 | [what-the-database-costs](what-the-database-costs.md) | Encode a save beside its statements, and keep addresses in blocks |
 | [remittances-at-the-schemes-rate](remittances-at-the-schemes-rate.md) | Clear the usual remittance without a turn of the writer |
+| [what-a-remittance-costs](what-a-remittance-costs.md) | One commit for an offer, session keys, and names from the ledgers' news. A name cannot come sooner than half a round trip after the ledger |
 | [a-phone-number-is-enough](a-phone-number-is-enough.md) | Firms publish prefixes, and a token binds a payment to the person who was looked up |
 | [treasury](treasury.md) | A funding or a redemption is a versioned record at both firms, and its money moves by ordinary payments |
 | [back-office-for-clerks](back-office-for-clerks.md) | Give each payment a page, and put the audit log in words |

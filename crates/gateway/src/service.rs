@@ -295,6 +295,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         policy.clone(),
         counterparts,
         metrics.clone(),
+        gateway_name(config.listen),
     );
     let treasury = Arc::new(Treasury {
         customers: (config.remittances.iter())

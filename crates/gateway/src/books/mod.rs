@@ -103,8 +103,8 @@ use self::putting_back::PuttingBack;
 pub use self::refusals::{MARK, RefusalFilter, RefusalPage};
 pub use self::remittances::{
     Admission, Asker, Described, Draw, Drawn, Inquiries, Inquiry, InquiryRow, OfferRow, Offered,
-    Offers, Penalty, Price, Ration, Recall, Recalled, Sought, Tariff, Told, as_banks_print,
-    issuers_order_id, owner_of_credit, redemption_id,
+    Offers, Orphans, Penalty, Price, Ration, Recall, Recalled, Sought, Tariff, Told,
+    as_banks_print, issuers_order_id, owner_of_credit, redemption_id,
 };
 pub use self::reports::ByAsset;
 pub use self::review_queue::{LONGEST_PAUSE_MS, ReviewWork};

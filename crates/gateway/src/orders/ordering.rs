@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
-use trellis_books::records::{Attempt, Destination, Key, Order, Reason, Referral, Refusal};
+use trellis_books::records::{Attempt, Destination, Key, Order, Reason, Referral, Refusal, Review};
 use trellis_books::rows::Answered;
 use trellis_books::{Authority, Credential, Decision, Grounds, Money, Placement, Request, Text};
 use trellis_ledger::Hash;
@@ -29,6 +29,8 @@ pub struct Ordering {
     pub deadline: Instant,
     /// From before the `grounds` were made.
     pub came: Instant,
+    /// Unless the look that cleared it has shown that it has had no review, and is no payout's row.
+    pub may_have_waited: bool,
     pub(super) asked: HeldRequest,
     /// Once it is known.
     attempt: Option<Attempt>,
@@ -106,6 +108,7 @@ impl Orders {
             deadline: Instant::now() + wait,
             asked: HeldRequest { kind, request },
             attempt: None,
+            may_have_waited: true,
         })
     }
 
@@ -126,10 +129,12 @@ impl Orders {
             named: phones,
             ..it.placement(payer.clone(), paid, to)
         };
-        if let Some(sender) = self
+        let cleared = self
             .sender_if_clear(placement.clone(), it.grounds.clone())
-            .await
-        {
+            .await;
+        it.may_have_waited = cleared.as_ref().is_none_or(|(_, has_review)| *has_review)
+            || it.key.payout_row().is_some();
+        if let Some((sender, _)) = cleared {
             return Ok(Cleared::Go(placement.into(), sender));
         }
         if let Some(answered) = self.pass(it, &mut placement, Request::Clear, None).await? {
@@ -142,18 +147,24 @@ impl Orders {
         ))
     }
 
-    /// Spares the usual order a turn of the writer.
-    async fn sender_if_clear(&self, placement: Placement, grounds: Grounds) -> Option<Customer> {
+    /// Spares the usual order a turn of the writer. It also says whether the order has had a review.
+    async fn sender_if_clear(
+        &self,
+        placement: Placement,
+        grounds: Grounds,
+    ) -> Option<(Customer, bool)> {
         self.books.check_recent(&self.books.working.head()).ok()?;
         let network = self.books.network();
         let found = self.books.look(move |rows| {
             let is_clear = placement.is_clear(rows, network, &grounds);
+            let review = Review::id_of_order(placement.order.key.id);
+            let has_review = rows.tables.reviews.get(&review).is_some();
             let row = rows.tables.customers.get(&placement.order.payer)?;
-            is_clear.then(|| (row.profile.clone(), rows.head.last.sequence))
+            is_clear.then(|| (row.profile.clone(), rows.head.last.sequence, has_review))
         });
-        let (profile, ledger) = found.await.ok()??;
+        let (profile, ledger, has_review) = found.await.ok()??;
         let contact = self.books.contact(profile.details).await.ok()?;
-        Some(show_customer(&profile, contact, ledger))
+        Some((show_customer(&profile, contact, ledger), has_review))
     }
 
     /// Returns once the books have an answer under the key. `transfers` gets each that is sent for it meanwhile.

@@ -9,15 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use super::polling::gap_after_failing;
 use crate::config;
 use crate::partners::Partners;
 use crate::phone_prefix::PhonePrefix;
 
 /// Between two requests for a partner's prefixes.
 const GAP: Duration = Duration::from_secs(30);
-const GAP_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 pub struct Claims {
     /// The operator's word, by partner.
@@ -91,9 +91,12 @@ impl Claims {
     async fn follow_firm(&self, partners: &Partners, firm: String) -> Infallible {
         let firm = firm.as_str();
         loop {
-            let Ok(claimed) = partners.prefixes(firm).await else {
-                sleep(GAP_AFTER_FAILURE).await;
-                continue;
+            let began = Instant::now();
+            let claimed = loop {
+                match partners.prefixes(firm).await {
+                    Ok(claimed) => break claimed,
+                    Err(_) => sleep(gap_after_failing(began.elapsed())).await,
+                }
             };
             let claim = Claim::judge(claimed, self.bounds.get(firm).map(Vec::as_slice));
             if !claim.ignored.is_empty() && self.of(firm).as_deref() != Some(&claim) {

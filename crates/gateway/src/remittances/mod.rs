@@ -23,7 +23,7 @@ pub use self::claims::Claims;
 pub use self::keeping::keep_details;
 pub use self::prices::KnownPrices;
 use self::standing::Standing;
-use crate::books::{Books, Described};
+use crate::books::{Books, Described, Orphans};
 use crate::config;
 use crate::error::{ErrorCode, Reply};
 use crate::intake::Intake;
@@ -41,6 +41,7 @@ pub struct Remittances {
     counterparts: Option<Counterparts>,
     account: AccountTag,
     described: Described,
+    orphans: Orphans,
     metrics: Arc<Metrics>,
 }
 
@@ -87,6 +88,7 @@ impl Remittances {
         policy: InForce,
         counterparts: Option<Counterparts>,
         metrics: Arc<Metrics>,
+        gateway_name: String,
     ) -> Arc<Remittances> {
         Arc::new(Remittances {
             books: books.clone(),
@@ -96,6 +98,7 @@ impl Remittances {
             counterparts,
             account: AccountTag::own(books),
             described: Described::new(books),
+            orphans: Orphans::new(books, gateway_name),
             metrics,
         })
     }

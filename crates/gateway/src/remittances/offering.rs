@@ -141,6 +141,7 @@ impl Remittances {
         plan: &Arc<Plan>,
         patience: Duration,
     ) -> Reply<Option<Answered>> {
+        let _attending = self.orphans.attend(plan.details);
         let outcome = self.place_and_offer(it, placement, plan, patience).await;
         if !matches!(&outcome, Ok(Some(answered)) if plan.has_paid(answered)) {
             let _ = plan.abandoned.set(());
@@ -194,7 +195,7 @@ impl Remittances {
         }
     }
 
-    /// Waits while the key's transfer is open, and cancels it after a silence. The copy that initiated it may have died.
+    /// Waits while the key's transfer is open, and cancels it after a silence, or once the copy that initiated it is gone.
     pub(super) async fn await_result(
         &self,
         it: &Ordering,
@@ -226,13 +227,12 @@ impl Remittances {
         // A lapse would use up the key, so the cancellation must come well before it.
         let left = Duration::from_millis(progress.expires_ms.saturating_sub(now_ms()));
         let age = Duration::from_millis(now_ms().saturating_sub(progress.created_ms));
-        let mut found = self
-            .books
-            .settled(
-                answered.id,
-                Instant::now() + patience(age).max(LEAST_SILENCE).min(left / 2),
-            )
-            .await?;
+        let deadline = Instant::now() + patience(age).max(LEAST_SILENCE).min(left / 2);
+        let mut found = tokio::select! {
+            biased;
+            found = self.books.settled_from(answered.clone(), deadline) => found?,
+            () = self.orphans.until_orphaned(answered.answer.details()) => Some(answered.clone()),
+        };
         if found.as_ref().and_then(open_transfer) == Some(progress) {
             self.cancel_for_a_reply(Cancellation {
                 transfer: progress.ledger_payment,

@@ -55,6 +55,7 @@ impl Remittances {
         sender: Customer,
         placement: &mut Placement,
         needs_quote: bool,
+        may_have_waited: bool,
         present: &Present<'_>,
     ) -> Reply<Plan> {
         let (firm, order, me) = (
@@ -65,7 +66,9 @@ impl Remittances {
         order.purpose = remittance.request.pays_request.map(Purpose::Request);
         let unowned = self.check_owner(order).await?;
         let as_of = sender.as_of;
-        let announcement = self.announce(remittance, sender, &order.key).await?;
+        let announcement = self
+            .announce(remittance, sender, &order.key, may_have_waited)
+            .await?;
         let partners = &self.counterparts(firm)?.partners;
         let (to, (received, fee, exchange)) = tokio::try_join!(
             partners.account(firm),
@@ -144,6 +147,7 @@ impl Remittances {
         remittance: &Remittance,
         sender: Customer,
         key: &Key,
+        may_have_waited: bool,
     ) -> Reply<Announcement> {
         let request = &remittance.request;
         let is_refund = matches!(remittance.to, Destination::Refund { .. });
@@ -169,10 +173,11 @@ impl Remittances {
         self.name_owner(key.text.as_str(), &mut details).await?;
         check_details(&details)?;
         self.add_reference(request, &mut details).await?;
-        let held_ms = match is_phone(&request.to) && request.payee_token.is_none() {
-            true => self.books.held_since_ms(key).await?,
-            false => None,
-        };
+        let held_ms =
+            match may_have_waited && is_phone(&request.to) && request.payee_token.is_none() {
+                true => self.books.held_since_ms(key).await?,
+                false => None,
+            };
         Ok(Announcement {
             salt: Hash(rand::random()),
             id: key.id.0,

@@ -14,6 +14,11 @@ use crate::partners::unavailable;
 /// How long it waits at most.
 const LONGEST: Duration = Duration::from_secs(5);
 
+/// Between two requests to a partner that has been failing for that long. Many that are down so cost little.
+pub fn gap_after_failing(time: Duration) -> Duration {
+    (time / 10).clamp(Duration::from_secs(1), Duration::from_secs(30))
+}
+
 /// Gives each firm's answer, in order. All get until `patience` ends, and more only until one has given an answer that `will_do`.
 pub async fn poll<T, F: Future<Output = Reply<T>>>(
     firms: Vec<String>,

@@ -15,6 +15,7 @@ use trellis_books::{Authority, Change, Credential, Decision, Id, Request};
 use trellis_client::wallet::parse_amount;
 use trellis_ledger::AssetId;
 
+use super::polling::gap_after_failing;
 use crate::books::{Books, Tariff};
 use crate::error::{ErrorCode, Reply};
 use crate::http::REPLY_TIME;
@@ -27,8 +28,7 @@ use crate::partners::{Partners, PriceList};
 
 /// The least time between two requests for a desk's prices.
 const LEAST_GAP: Duration = Duration::from_millis(50);
-/// The same, for a partner that has failed to answer, and for one that runs no desk.
-const GAP_AFTER_FAILURE: Duration = Duration::from_secs(1);
+/// The same, for a partner that runs no desk.
 const GAP_WITHOUT_DESK: Duration = Duration::from_secs(30);
 
 /// By desk.
@@ -52,15 +52,16 @@ impl KnownPrices {
     }
 
     async fn follow_desk(&self, partners: &Partners, desk: String) -> Infallible {
-        let desk = desk.as_str();
+        let (desk, mut failing_since) = (desk.as_str(), None);
         loop {
             let since = self.0.read().get(desk).map_or(0, |it| it.changed);
             let began = Instant::now();
             let reply = partners.prices(desk, since).await;
+            failing_since = failing_since.or(Some(began)).filter(|_| reply.is_err());
             let gap = match reply {
                 Ok(Some(_)) => LEAST_GAP,
                 Ok(None) => GAP_WITHOUT_DESK,
-                Err(_) => GAP_AFTER_FAILURE,
+                Err(_) => gap_after_failing(began - failing_since.unwrap_or(began)),
             };
             match reply.ok().flatten() {
                 Some(list) => self.0.write().insert(desk.into(), list),

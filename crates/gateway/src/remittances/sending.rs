@@ -85,6 +85,7 @@ impl Remittances {
             sender,
             &mut placement,
             course.needs_quote,
+            it.may_have_waited,
             &present,
         );
         match planned.await {

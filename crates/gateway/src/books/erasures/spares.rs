@@ -10,7 +10,7 @@ use trellis_books::Text;
 use super::scrubbing::{count_finished, scrub};
 use crate::books::adopting::{adopt, has_unspared};
 use crate::books::{Books, recalling_spares};
-use crate::clock::now_ms;
+use crate::clock::{millis, now_ms};
 use crate::database::spare::Erasure;
 use crate::database::{DatabaseError, Result, Session};
 
@@ -66,6 +66,14 @@ impl Books {
             never = prune => never,
             never = erase => never,
         }
+    }
+
+    /// Whether any gateway but the one with that `name` has shown life as lately as it should have.
+    pub(crate) async fn has_running_twin(&self, name: &str) -> Result<bool> {
+        let sql = "SELECT 1 FROM spares WHERE id <> $1 AND seen_ms > $2 LIMIT 1";
+        let params = vec![name.into(), (now_ms() - millis(POLL * 3 / 2)).into()];
+        let mut session = self.database.even_if_behind().read().await?;
+        Ok(session.first::<()>(sql, params).await?.is_some())
     }
 
     async fn note_seen(&self, name: &str) -> Result<()> {
