@@ -20,8 +20,8 @@ Its memory starts empty and evicts rows, and each ledger has a deposit whose row
 
 | µs a deal | Fetching | Deciding | Posting | All, with eviction |
 | --- | --- | --- | --- | --- |
-| Before, one run beside builds | 4.3 | 7.2 | 15.1 | 26.8 |
-| **After,** the same | 2.2 | 5.2 | 6.6 | **14.2** |
+| Before, three runs beside builds | 4.3 to 4.9 | 6.9 to 7.1 | 14.8 to 15.5 | 26.1, 26.9 and 27.6 |
+| **After,** at the same times | 2.3 to 2.8 | 5.2 to 6.5 | 6.5 to 8.5 | **14.3, 16.3 and 18.0** |
 | Before, three runs among eight side by side, beside builds | 7.0 to 7.7 | 9.2 | 20.1 to 20.5 | 36.5 to 37.7 |
 | **After,** the same | 3.3 to 3.6 | 7.4 to 8.9 | 10.7 to 11.4 | **22.1 to 24.1** |
 
