@@ -55,6 +55,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [lane-window](lane-window.md) | Give each lane a window on what it has in flight, beside admission control, for links that are too thin |
 | [late-batches](late-batches.md) | Lengthen timeouts by the batches' measured delay, so that a late batch is not taken for a lost one |
 | [after-a-shortage](after-a-shortage.md) | Ask later for batches while a backlog drains, never send directly to most nodes, and double timeouts by the round, so that full links empty again |
+| [backlogs-leave-room-on-links](backlogs-leave-room-on-links.md) | A backlog yields to full links and to validators that lag on them. A node that is behind sends its clients on |
 | [waste-on-thin-links](waste-on-thin-links.md) | Queue no second copy of an answer, and send no live messages to a node that is far behind |
 | [window-of-arrivals](window-of-arrivals.md) | A lane's window bounds only what has been sent and has not arrived, so slow slots mean larger ledgers and not fewer payments |
 | [repair-by-exchange](repair-by-exchange.md) | A node whose slot is one step late exchanges summaries with two peers, in place of relays and their subscriptions |

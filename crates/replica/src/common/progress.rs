@@ -22,6 +22,8 @@ pub(crate) struct Pace {
     pub interval_ms: u64,
     /// To the voters that we need. Pings do not queue behind batches.
     pub round_trip_ms: u64,
+    /// When batches last queued on their way to us.
+    pub links_full_ms: Option<u64>,
 }
 
 /// What a lane times its batches by.

@@ -42,6 +42,8 @@ pub(super) struct Congestion {
     busy_percent: u64,
     /// How much longer than usual a body may take, because batches are queueing on their way to us.
     queue_ms: u64,
+    /// When they last were.
+    queued_ms: Option<u64>,
 }
 
 fn median(values: impl Iterator<Item = u64>) -> u64 {
@@ -64,6 +66,7 @@ impl Congestion {
             lateness_us: 0,
             busy_percent: 100,
             queue_ms: 0,
+            queued_ms: None,
         }
     }
 
@@ -144,8 +147,15 @@ impl Congestion {
         self.round_trip_ms.max(self.slice_round_trip_ms)
     }
 
-    pub fn on_queueing(&mut self, extra_wait_ms: u64) {
+    pub fn on_queueing(&mut self, view: &View, extra_wait_ms: u64) {
         self.queue_ms = extra_wait_ms;
+        if self.are_links_full() {
+            self.queued_ms = Some(view.now.steady_ms);
+        }
+    }
+
+    pub fn links_full_ms(&self) -> Option<u64> {
+        self.queued_ms
     }
 
     pub fn are_links_full(&self) -> bool {

@@ -206,8 +206,8 @@ impl Consensus {
         self.pacer.want(view, slot);
     }
 
-    pub fn on_queueing(&mut self, extra_wait_ms: u64) {
-        self.congestion.on_queueing(extra_wait_ms);
+    pub fn on_queueing(&mut self, view: &View, extra_wait_ms: u64) {
+        self.congestion.on_queueing(view, extra_wait_ms);
     }
 
     pub fn measure_slice(&mut self, view: &View) {
@@ -243,6 +243,7 @@ impl Consensus {
             latency_ms: self.congestion.latency_ms(),
             interval_ms: self.interval_ms(),
             round_trip_ms: self.congestion.round_trip_ms(),
+            links_full_ms: self.congestion.links_full_ms(),
         }
     }
 

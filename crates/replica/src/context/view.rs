@@ -197,7 +197,11 @@ impl<'a> View<'a> {
 
     /// Whether a blocking set is this many windows ahead. Liars alone cannot make it so.
     pub fn is_behind_by(&self, windows: u64) -> bool {
-        let ahead = self.peers.at_least(self.tip() + self.windows(windows));
+        self.is_behind_by_ledgers(self.windows(windows))
+    }
+
+    pub fn is_behind_by_ledgers(&self, ledgers: u64) -> bool {
+        let ahead = self.peers.at_least(self.tip() + ledgers);
         !ahead.is_empty() && self.membership.is_blocking(&ahead)
     }
 

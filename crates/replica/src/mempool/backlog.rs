@@ -10,8 +10,8 @@ use trellis_ledger::Hash;
 
 use super::Mempool;
 use super::limits::{
-    BACKLOG_WINDOW_PERCENT, CREDIT_PERCENT, LEAST_CREDIT_PERCENT, PROMPT_CREDIT_PERCENT, PROMPT_MS,
-    TRICKLE_BYTES,
+    BACKLOG_WINDOW_PERCENT, CATCHING_UP_MS, CREDIT_PERCENT, LEAST_CREDIT_PERCENT, PACED_MS,
+    PROMPT_CREDIT_PERCENT, PROMPT_MS, TRICKLE_BYTES,
 };
 use super::pending::{Entry, Location, Origin};
 use crate::common::progress::Pace;
@@ -34,6 +34,34 @@ impl Backlog {
     }
 }
 
+/// What the network's links can spare for backlogs. Our own payments may be prompt while the fullest link falls behind.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Links {
+    HaveRoom,
+    AreFull,
+    /// A validator has fallen behind on them, and can catch up only in the room that we leave.
+    AreNeeded,
+}
+
+impl Links {
+    /// A liar can pretend to lag, but cannot make the links seem full.
+    pub fn judge(view: &View, pace: Pace) -> Links {
+        let were_full =
+            |within_ms| (pace.links_full_ms).is_some_and(|it| view.now.steady_ms < it + within_ms);
+        let level = view
+            .peers
+            .at_least(view.tip().saturating_sub(view.window().div_ceil(2)));
+        let lagging = (view.recently_heard() & view.roster().validators()) - level;
+        if were_full(CATCHING_UP_MS) && !lagging.is_empty() {
+            Links::AreNeeded
+        } else if were_full(PACED_MS) {
+            Links::AreFull
+        } else {
+            Links::HaveRoom
+        }
+    }
+}
+
 impl Mempool {
     pub(super) fn put_in_backlog(&mut self, view: &View, id: Hash) {
         self.pending.move_to(view, &id, Location::Backlog);
@@ -45,13 +73,17 @@ impl Mempool {
     }
 
     /// The room for the backlog that this payment makes by being confirmed. As in TCP, the rate doubles until waits grow.
-    pub(super) fn credit_for(&self, cx: &Context, entry: &Entry, pace: Pace) -> u64 {
+    pub(super) fn credit_for(&self, cx: &Context, entry: &Entry, pace: Pace, links: Links) -> u64 {
         let prompt_ms = PROMPT_MS.max(pace.interval_ms * 3 / 2);
+        let has_room = links == Links::HaveRoom;
         let percent = match entry.origin {
-            _ if cx.now.steady_ms <= entry.since_ms + prompt_ms => PROMPT_CREDIT_PERCENT,
+            _ if links == Links::AreNeeded => LEAST_CREDIT_PERCENT,
+            _ if has_room && cx.now.steady_ms <= entry.since_ms + prompt_ms => {
+                PROMPT_CREDIT_PERCENT
+            }
             _ if self.window.is_paced(cx.now) => LEAST_CREDIT_PERCENT,
             // Processors and links have room, so the backlog does not add to whatever made it slow.
-            _ if !cx.is_busy() => PROMPT_CREDIT_PERCENT,
+            _ if has_room && !cx.is_busy() => PROMPT_CREDIT_PERCENT,
             Origin::Backlog => 0,
             Origin::Client | Origin::Watcher | Origin::OtherFirm => CREDIT_PERCENT,
         };

@@ -57,6 +57,8 @@ pub(super) const PROMPT_CREDIT_PERCENT: u64 = 200;
 pub(super) const CREDIT_PERCENT: u64 = 66;
 /// ...or this share, if the lane has lately been late.
 pub(super) const LEAST_CREDIT_PERCENT: u64 = 12;
+/// So it is while a validator lags, for up to this long after links were full.
+pub(super) const CATCHING_UP_MS: u64 = 15_000;
 /// It fills no more than this share of the window, so that new payments still arrive in time.
 pub(super) const BACKLOG_WINDOW_PERCENT: u64 = 40;
 /// While less than this is under way, it needs neither credit nor room.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use trellis_ledger::{Batch, Checked, Hash, Ledger, MAX_BATCH_BYTES, Payment};
 
 use super::Mempool;
+use super::backlog::Links;
 use super::limits::{LOST_CROWDED_WINDOWS, LOST_MS, LOST_WINDOWS};
 use super::pending::{Location, Spender};
 use super::trace::trace_slowest;
@@ -43,7 +44,10 @@ impl Mempool {
         self.window
             .review(cx.now, census, self.patience_ms(cx, pace));
         let confirmed = (settlement.answers.iter()).filter_map(|it| self.pending.get(&it.0));
-        let credit = confirmed.map(|it| self.credit_for(cx, it, pace)).sum();
+        let links = Links::judge(cx, pace);
+        let credit = confirmed
+            .map(|it| self.credit_for(cx, it, pace, links))
+            .sum();
         self.backlog.grant(credit);
         self.room.on_ledger(cx, ledger, pace);
         let (chain, now, mut failed_packers) = (cx.chain, cx.now, BTreeSet::new());
@@ -149,8 +153,8 @@ impl Mempool {
 
     /// Tells those who wait to try elsewhere. Their payments may still get into a ledger, so the answer is not final.
     /// We keep them all the same, since a stall ends, and some clients did not wait.
-    pub fn turn_clients_away(&mut self, cx: &mut Context) {
-        let answers = self.pending.answer_all(TryLater::Stalled);
+    pub fn turn_clients_away(&mut self, cx: &mut Context, why: TryLater) {
+        let answers = self.pending.answer_all(why);
         self.pending.keep_all();
         trace_slowest(cx, &self.pending, &answers);
         cx.emit(Effect::Answers(answers));

@@ -12,6 +12,7 @@ use crate::wire::message::short_hash;
 use crate::{Answer, Effect, TryLater};
 
 pub(super) const PACE: Pace = Pace {
+    links_full_ms: None,
     round_trip_ms: 800,
     latency_ms: 400,
     interval_ms: 100,

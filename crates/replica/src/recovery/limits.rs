@@ -145,6 +145,8 @@ pub(super) const SWAMPED_MS: u64 = 10_000;
 pub(super) const QUEUED_MS: u64 = 500;
 /// ...but no more often than this.
 pub(super) const RELINK_GAP_MS: u64 = 30_000;
+/// It does not begin to trail while ledgers have lately come this far apart, or further.
+pub(super) const CRAWLING_MS: u64 = 1_000;
 /// It tries live messages again after this long at the latest.
 pub(super) const MAX_TRAILING_MS: u64 = 600_000;
 /// Meanwhile it measures its link this often...

@@ -5,14 +5,16 @@
 use trellis_ledger::{Checked, Hash, Payment, PaymentView, Rejection};
 
 use super::Replica;
+use crate::chain::LAST_WINDOWS;
 use crate::context::View;
 use crate::mempool::Origin;
 use crate::{Answer, Halt, Now, Try, TryLater};
 
-/// With a blocking set this many windows ahead...
-const TOO_FAR_BEHIND_WINDOWS: u64 = 3;
-/// ...and a tip this old, a client is better off with another node. The count alone would not do: where ledgers come
-/// faster than a round trip, a distant node is always a few behind.
+/// With a blocking set ahead by this much time's worth of ledgers...
+const TOO_FAR_BEHIND_MS: u64 = 1_500;
+/// ...and by this many at least, since at a slow pace some node is always a ledger or two ahead...
+const TOO_FAR_BEHIND_LEDGERS: u64 = 3;
+/// ...and a tip this old, a client is better off with another node.
 const TOO_OLD_MS: u64 = 3_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,6 +63,9 @@ impl Replica {
             // Its client would wait in vain.
             Some(Answer::Pending) if self.liveness.is_stalled() => {
                 return Ok(Answer::TryLater(TryLater::Stalled));
+            }
+            Some(Answer::Pending) if self.was_behind => {
+                return Ok(Answer::TryLater(TryLater::NotInSync));
             }
             Some(answer) => return Ok(answer),
             None => {}
@@ -114,11 +119,25 @@ impl Replica {
         self.mempool.is_overloaded()
     }
 
+    /// Other nodes may have confirmed long ago what our clients wait for, and we would tell them only once we are level.
+    pub(super) fn send_clients_on_if_behind(&mut self) {
+        let is_behind = self.is_behind(&self.shared.view());
+        if !std::mem::replace(&mut self.was_behind, is_behind) && is_behind {
+            (self.mempool).turn_clients_away(&mut self.shared.context(), TryLater::NotInSync);
+        }
+    }
+
+    fn is_behind(&self, view: &View) -> bool {
+        let ledger_time_ms = view.chain.clock().now_ms(view.now);
+        let ledgers = TOO_FAR_BEHIND_MS / self.consensus.interval_ms();
+        let ledgers = ledgers.min(view.windows(LAST_WINDOWS));
+        ledger_time_ms.saturating_sub(view.state.tip().close_time_ms) > TOO_OLD_MS
+            && view.is_behind_by_ledgers(ledgers.max(TOO_FAR_BEHIND_LEDGERS))
+    }
+
     /// Why no payment would get from here into a ledger soon.
     fn unfitness(&self, view: &View) -> Option<TryLater> {
-        let ledger_time_ms = view.chain.clock().now_ms(view.now);
-        let tip_is_old = ledger_time_ms.saturating_sub(view.state.tip().close_time_ms) > TOO_OLD_MS;
-        if !self.is_serving() || tip_is_old && view.is_behind_by(TOO_FAR_BEHIND_WINDOWS) {
+        if !self.is_serving() || self.is_behind(view) {
             Some(TryLater::NotInSync)
         } else if self.liveness.is_stalled() {
             Some(TryLater::Stalled)

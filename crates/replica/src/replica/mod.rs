@@ -44,6 +44,8 @@ pub struct Replica {
     recovery: Recovery,
     governance: Governance,
     clock_monitor: ClockMonitor,
+    /// Whether the last turn found us so far behind that clients are sent to other nodes.
+    was_behind: bool,
     /// Why we stop, once our writes are durable. Until then we do nothing else.
     halt: Option<Halt>,
 }
@@ -89,6 +91,7 @@ impl Replica {
             recovery: Recovery::new(cx),
             governance: Governance::default(),
             clock_monitor: ClockMonitor::default(),
+            was_behind: false,
             halt: None,
             shared,
         })

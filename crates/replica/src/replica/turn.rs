@@ -12,7 +12,7 @@ use crate::recovery::{
     LaterSeals, Records, Recovery, ReplayBudget, Replayable, SealsWanted, SuccessorsWanted,
 };
 use crate::seals::Seals;
-use crate::{Effect, Halt, Now};
+use crate::{Effect, Halt, Now, TryLater};
 
 impl Replica {
     /// Returns the effects that may leave now. The rest come from a later turn, or from [`Replica::release`].
@@ -37,6 +37,7 @@ impl Replica {
             self.close(decided)?;
         }
         self.step_liveness()?;
+        self.send_clients_on_if_behind();
         self.step_lane()?;
         self.step_governance()?;
         self.end_rest_if_needed();
@@ -224,7 +225,8 @@ impl Replica {
             }
         }
         let cx = &mut self.shared.context();
-        (self.consensus).on_queueing(self.availability.extra_wait_ms(cx));
+        let extra_wait_ms = self.availability.extra_wait_ms(cx);
+        self.consensus.on_queueing(cx, extra_wait_ms);
         let has_batches = self.availability.has_honest_batches(cx);
         let wants_ledgers = self.availability.wants_ledgers(
             cx,
@@ -485,7 +487,7 @@ impl Replica {
         for event in self.liveness.step(&mut self.shared.context(), signs) {
             let cx = &mut self.shared.context();
             match event {
-                Stall::Found => self.mempool.turn_clients_away(cx),
+                Stall::Found => self.mempool.turn_clients_away(cx, TryLater::Stalled),
                 Stall::SeekWayAround => {
                     // Copies would add to the history that waits on our link. The empty batch adds next to nothing, and
                     // is the only way for a node that declines live messages to learn that its payments get through.

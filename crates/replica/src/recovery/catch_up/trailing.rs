@@ -6,15 +6,16 @@
 //!
 //! It stops as soon as the network stands still, which may be for want of its vote, or its link proves wide enough.
 
-use trellis_ledger::PublicKey;
+use trellis_ledger::{Ledger, PublicKey};
 use trellis_quorum::NodeSet;
 
 use super::probe::{Probes, needed_bytes_per_ms};
 use crate::context::{Context, PING_ALL_MS, View};
 use crate::recovery::Recovery;
 use crate::recovery::limits::{
-    BACKLOG_MS, FAR_WINDOWS, GROWING_BACKLOG_MS, MAX_TRAILING_MS, QUEUED_MS, RELAPSE_MS,
-    RELINK_GAP_MS, REST_MS, SLOT_PATIENCE_MS, STARVED_MS, SURELY_SHOWN_BYTES_PER_MS, SWAMPED_MS,
+    BACKLOG_MS, CRAWLING_MS, FAR_WINDOWS, GROWING_BACKLOG_MS, MAX_TRAILING_MS, QUEUED_MS,
+    RELAPSE_MS, RELINK_GAP_MS, REST_MS, SLOT_PATIENCE_MS, STARVED_MS, SURELY_SHOWN_BYTES_PER_MS,
+    SWAMPED_MS,
 };
 use crate::{Effect, HistoryRequest};
 
@@ -68,6 +69,17 @@ fn delayed_by(view: &View, delay_ms: u64) -> NodeSet {
 fn are_others_still(view: &View) -> bool {
     let since_ms = view.now.steady_ms.saturating_sub(SLOT_PATIENCE_MS);
     view.peers.coming_up_to(u64::MAX, since_ms).is_empty()
+}
+
+/// Whether the others have lately been slow too. Then the shortage is everyone's, and says nothing of our link once it is over.
+fn has_network_crawled(view: &View) -> bool {
+    let earlier = view.chain.last_ledgers().nth(view.window() as usize);
+    let until_ms = |it: &Ledger| {
+        it.header
+            .close_time_ms
+            .saturating_add(view.window() * CRAWLING_MS)
+    };
+    earlier.is_some_and(|it| until_ms(it) < view.now.wall_ms)
 }
 
 impl Recovery {
@@ -156,7 +168,9 @@ impl Recovery {
         let is_by_link = !view.is_busy() || view.hears_no_slice();
         let rate = downlink.bytes_per_ms(view.now).filter(|_| is_by_link);
         let would_relapse = rate.is_some_and(|it| it < needed.min(wide));
-        if would_relapse || was_swamped || has_relapsed && downlink.is_thin(view.now) {
+        let is_too_thin =
+            would_relapse || was_swamped || has_relapsed && downlink.is_thin(view.now);
+        if is_too_thin && !has_network_crawled(view) {
             tracing::warn!(
                 "this node's link is too thin for the votes; it follows the ledgers without voting"
             );
