@@ -6,11 +6,13 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
 use super::bulkhead::Kind;
-use super::rule::{Culprit, Rule, Strain, Verdict};
+use super::rule::{Culprit, Rule, Strain, TARGET_WAIT_MS, Verdict};
+use super::waits::Queue;
 
 #[derive(Clone, Default)]
 pub struct DoorMetrics {
     verdicts: Family<[(&'static str, &'static str); 2], Counter>,
+    strains: Family<[(&'static str, &'static str); 1], Counter>,
     inside: Gauge,
     waiting: Gauge,
     own_wait_ms: Gauge,
@@ -23,6 +25,8 @@ impl DoorMetrics {
         let help =
             "Requests that were let in, or refused because of the gateway, the ledger or a partner";
         door.register("verdicts", help, it.verdicts.clone());
+        let help = "How often the door found that a queue had stood for too long";
+        door.register("strains", help, it.strains.clone());
         for (name, help, gauge) in [
             ("inside", "Requests let in and unanswered", &it.inside),
             ("waiting", "Requests that wait to be let in", &it.waiting),
@@ -50,6 +54,11 @@ impl DoorMetrics {
         };
         let labels = [("kind", kind), ("verdict", verdict)];
         self.verdicts.get_or_create(&labels).inc();
+    }
+
+    pub(super) fn note_wait(&self, queue: Queue, wait_ms: u64) {
+        let strains = self.strains.get_or_create(&[("queue", queue.name())]);
+        strains.inc_by((wait_ms > TARGET_WAIT_MS).into());
     }
 
     pub(super) fn note<T>(&self, rule: &Rule<T>, strain: Strain) {

@@ -26,6 +26,7 @@ pub use self::bulkhead::Kind;
 pub use self::metrics::DoorMetrics;
 pub use self::rule::REMITTANCES_AT_ONCE;
 use self::rule::{Culprit, Rule, Strain, TICK_MS, Verdict};
+use self::waits::{Queue, Watch};
 pub use self::waits::{Rounds, note_wait};
 use crate::error::{ApiError, ErrorCode, Reply};
 
@@ -64,14 +65,20 @@ impl Door {
 
     /// It also measures how long work waits for a processor.
     pub async fn keep(self: Arc<Self>, is_stalled: impl Fn() -> bool) -> Infallible {
+        let mut processors = Watch::new(Queue::Processors);
         loop {
             let due = Instant::now() + Duration::from_millis(TICK_MS);
             sleep_until(due).await;
             // A timer's task may jump the queue, and one that yields goes to its end.
             tokio::task::yield_now().await;
-            note_wait(due.elapsed());
+            processors.note(due.elapsed());
+            let waits_ms = Queue::ALL.map(|queue| {
+                let wait_ms = queue.take_longest_ms();
+                self.metrics.note_wait(queue, wait_ms);
+                wait_ms
+            });
             let strain = Strain {
-                wait_ms: waits::take_longest_ms(),
+                wait_ms: waits_ms.into_iter().fold(0, u64::max),
                 is_stalled: is_stalled(),
             };
             self.change(|rule, now_ms| {

@@ -13,7 +13,7 @@ use super::refused::RefusedKeys;
 /// Call [`Rule::tick`] this often.
 pub const TICK_MS: u64 = 20;
 /// While work waits longer than this for the gateway itself, the horizon shrinks by a tenth for each [`TICK_MS`] of the excess.
-const TARGET_WAIT_MS: u64 = 100;
+pub const TARGET_WAIT_MS: u64 = 100;
 const LEAST_HORIZON_MS: u64 = 250;
 const LONGEST_HORIZON_MS: u64 = Recent::MEMORY_MS;
 /// Otherwise it gains this much at each tick.
@@ -42,7 +42,7 @@ const BLAME_MS: u64 = 3_000;
 /// How the gateway is doing.
 #[derive(Clone, Copy)]
 pub struct Strain {
-    /// The longest that work has [waited](super::waits) since the last tick.
+    /// The longest [standing wait](super::waits) since the last tick.
     pub wait_ms: u64,
     /// No ledger has closed for seconds.
     pub is_stalled: bool,

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use super::bulkhead::Kind;
 use super::rule::{Culprit, REMITTANCES_AT_ONCE, Rule, Strain, TICK_MS, Verdict};
+use super::waits::Standing;
 use super::{Door, DoorMetrics};
 use crate::error::ErrorCode;
 
@@ -31,6 +32,7 @@ struct Model {
     is_stalled: bool,
     /// A wait that no refusal shortens, as on a machine with busy neighbours.
     noise_ms: u64,
+    standing: Standing,
     /// Each with when it went in.
     queue: VecDeque<(Order, u64)>,
     waiting: BTreeMap<(u64, u64), (Order, u64)>,
@@ -57,6 +59,7 @@ impl Model {
             delay_ms,
             is_stalled: false,
             noise_ms: 0,
+            standing: Standing::default(),
             queue: VecDeque::new(),
             waiting: BTreeMap::new(),
             retries: BTreeMap::new(),
@@ -130,8 +133,9 @@ impl Model {
             self.rule.leave(now_ms, &order.kind, entered_ms, has_ended);
             self.confirmed.extend(has_ended.then_some((order, now_ms)));
         }
+        let wait_ms = self.noise_ms + self.queue.len() as u64 * 1_000 / CAPACITY;
         let strain = Strain {
-            wait_ms: self.noise_ms + self.queue.len() as u64 * 1_000 / CAPACITY,
+            wait_ms: self.standing.add(now_ms, wait_ms),
             is_stalled: self.is_stalled,
         };
         self.rule.tick(now_ms, strain);
@@ -239,6 +243,35 @@ fn a_noisy_machine_is_no_overload() {
     model.noise_ms = 300;
     model.run(40, &usual);
     assert_eq!(model.refused.len(), 0);
+}
+
+#[test]
+fn a_slow_commit_each_second_keeps_no_burst_out() {
+    let mut model = Model::new(|_| 1_000);
+    for second in 0..25 {
+        let rate = if second < 15 { 400 } else { 1_900 };
+        model.noise_ms = 600;
+        model.now_ms += TICK_MS;
+        model.step();
+        model.noise_ms = 0;
+        model.run(1, &[(to("east"), rate)]);
+        assert_eq!((model.rule.waiting(), model.rule.horizon_ms()), (0, 4_000));
+    }
+}
+
+#[test]
+fn a_wait_stands_from_the_second_of_two_slow_rounds_in_a_row() {
+    let mut standing = Standing::default();
+    let rounds = [
+        (0, 5),
+        (900, 900),
+        (910, 5),
+        (1_700, 800),
+        (2_400, 700),
+        (60_000, 900),
+    ];
+    let found = rounds.map(|(now_ms, wait_ms)| standing.add(now_ms, wait_ms));
+    assert_eq!(found, [0, 5, 5, 5, 700, 0]);
 }
 
 #[test]
