@@ -15,7 +15,7 @@ use super::Payouts;
 use super::delays::{Delays, Way};
 use super::file::Manifest;
 use super::row::{Sender, Sent};
-use super::window::{Window, Windows};
+use super::window::Window;
 use crate::error::{ErrorCode, Reply};
 use crate::model::PayoutItem;
 
@@ -54,7 +54,7 @@ struct Lane {
 }
 
 /// Sends the rows for `firm` until the books have each as paid or failed.
-pub async fn lanes_to(job: Arc<Job>, firm: String, windows: Windows) {
+pub async fn lanes_to(job: Arc<Job>, firm: String) {
     let lane = |exchange: bool, sibling| {
         let desk = exchange.then(|| job.manifest.terms.desk.clone().unwrap_or_default());
         Lane::new(
@@ -64,7 +64,7 @@ pub async fn lanes_to(job: Arc<Job>, firm: String, windows: Windows) {
                 exchange,
             },
             sibling,
-            windows.of((firm.clone(), desk)),
+            job.payouts.windows.of((firm.clone(), desk)),
         )
     };
     let (start, started) = oneshot::channel();

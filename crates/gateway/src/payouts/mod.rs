@@ -40,6 +40,7 @@ use trellis_books::rows::{Payout, PayoutStatus};
 
 pub use self::request::Format;
 use self::uploads::Uploads;
+use self::window::Windows;
 use crate::books::Books;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::intake::Intake;
@@ -54,6 +55,7 @@ pub struct Payouts {
     orders: Arc<Orders>,
     remittances: Arc<Remittances>,
     policy: InForce,
+    windows: Windows,
     pub uploads: Uploads,
 }
 
@@ -71,6 +73,7 @@ impl Payouts {
             orders,
             remittances,
             policy,
+            windows: Windows::default(),
             uploads: Uploads::default(),
         })
     }

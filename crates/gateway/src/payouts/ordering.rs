@@ -123,7 +123,9 @@ impl Payouts {
             (placement.order.details, placement.is_trial) = (sealed.hash, false);
             self.audit(&placement.order).await?;
             sealed.keep(&self.books, &payer).await?;
+            let began = Instant::now();
             self.is_cleared(&placement, grounds).await?;
+            self.windows.note_ledger_time(began.elapsed());
         }
         Ok(())
     }

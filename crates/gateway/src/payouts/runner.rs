@@ -16,7 +16,6 @@ use super::delays::{Delays, Way};
 use super::file::Manifest;
 use super::lane::{Job, lanes_to};
 use super::row::Sender;
-use super::window::Windows;
 use crate::books::Kept;
 use crate::error::{ErrorCode, Reply};
 
@@ -38,7 +37,6 @@ struct Runner {
     payouts: Arc<Payouts>,
     /// Its name in leases.
     holder: Id,
-    windows: Windows,
     jobs: HashMap<Id, Running>,
     /// The payouts that had work at the last renewal, with their versions.
     seen: Vec<(Id, u32)>,
@@ -51,7 +49,6 @@ impl Payouts {
         let mut runner = Runner {
             payouts: self,
             holder: Id(rand::random()),
-            windows: Windows::default(),
             jobs: HashMap::new(),
             seen: Vec::new(),
             renewed: Instant::now(),
@@ -69,12 +66,7 @@ impl Payouts {
         }
     }
 
-    async fn work_on(
-        self: Arc<Self>,
-        payout: Payout,
-        windows: Windows,
-        delays: Arc<Delays>,
-    ) -> Reply<()> {
+    async fn work_on(self: Arc<Self>, payout: Payout, delays: Arc<Delays>) -> Reply<()> {
         if payout.is_stopping() {
             self.record(payout.id(), PayoutAction::Fence, None, None)
                 .await?;
@@ -109,7 +101,7 @@ impl Payouts {
             .manifest
             .firms
             .iter()
-            .map(|firm| lanes_to(job.clone(), firm.clone(), windows.clone()));
+            .map(|firm| lanes_to(job.clone(), firm.clone()));
         JoinSet::from_iter(lanes).join_all().await;
         Ok(())
     }
@@ -166,10 +158,7 @@ impl Runner {
 
     fn start(&self, payout: Payout) -> Running {
         let (version, delays) = (payout.version, Arc::<Delays>::default());
-        let work = self
-            .payouts
-            .clone()
-            .work_on(payout, self.windows.clone(), delays.clone());
+        let work = self.payouts.clone().work_on(payout, delays.clone());
         Running {
             version,
             delays,

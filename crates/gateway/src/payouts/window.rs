@@ -4,13 +4,20 @@
 //! a row waits there, another payment would wait too. So the window shrinks whenever rows take longer than they do unhindered.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use crate::clock::millis;
+
 const LEAST_ROWS: usize = 64;
+/// A new window lets rows go at this rate for the time of one ledger, as a paced initial window in TCP...
+const FIRST_ROWS_PER_MS: u64 = 1;
+/// ...up to this many. From the least size, 1,000 rows would take three rounds.
+const MOST_FIRST_ROWS: u64 = 512;
 /// Half of the open transfers that a partner allows this firm.
 const MOST_ROWS: usize = 4_096;
 /// In one round. It bounds the queue that a wrong guess causes.
@@ -26,16 +33,25 @@ const ROUNDS_BETWEEN_PROBES: u64 = 64;
 type Firms = (String, Option<String>);
 
 /// All payouts share them, and one that no lane uses is forgotten.
-#[derive(Clone, Default)]
-pub struct Windows(Arc<Mutex<HashMap<Firms, Weak<Window>>>>);
+#[derive(Default)]
+pub struct Windows {
+    open: Mutex<HashMap<Firms, Weak<Window>>>,
+    ledger_ms: AtomicU64,
+}
 
 impl Windows {
+    /// How long the ledger has just taken for a record.
+    pub fn note_ledger_time(&self, time: Duration) {
+        self.ledger_ms.store(millis(time), Ordering::Relaxed);
+    }
+
     pub fn of(&self, firms: Firms) -> Arc<Window> {
-        let mut windows = self.0.lock();
+        let first = MOST_FIRST_ROWS.min(FIRST_ROWS_PER_MS * self.ledger_ms.load(Ordering::Relaxed));
+        let mut windows = self.open.lock();
         let window = windows
             .get(&firms)
             .and_then(Weak::upgrade)
-            .unwrap_or_default();
+            .unwrap_or_else(|| Window::new(LEAST_ROWS.max(first as usize)).into());
         windows.insert(firms, Arc::downgrade(&window));
         window
     }
@@ -63,16 +79,14 @@ struct State {
 /// One row's place in a window.
 pub struct Place(Arc<Window>);
 
-impl Default for Window {
-    fn default() -> Window {
+impl Window {
+    fn new(size: usize) -> Window {
         Window {
-            places: Semaphore::new(LEAST_ROWS),
-            state: Mutex::new(State::NEW),
+            places: Semaphore::new(size),
+            state: Mutex::new(State { size, ..State::NEW }),
         }
     }
-}
 
-impl Window {
     /// Payouts take turns at it.
     pub async fn place(self: &Arc<Self>) -> Place {
         self.places
@@ -160,6 +174,16 @@ mod tests {
             1_000.0 * state.size as f64 / time_ms(state),
             time_ms(state) - base_ms,
         )
+    }
+
+    #[test]
+    fn the_first_window_is_the_larger_the_slower_the_ledger_is() {
+        let sizes = [20, 300, 9_000].map(|ledger_ms| {
+            let windows = Windows::default();
+            windows.note_ledger_time(Duration::from_millis(ledger_ms));
+            windows.of(Firms::default()).places.available_permits()
+        });
+        assert_eq!(sizes, [64, 300, 512]);
     }
 
     #[test]
