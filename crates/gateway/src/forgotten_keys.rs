@@ -20,7 +20,7 @@ use trellis_client::{Client, ClientError, api};
 use trellis_ledger::{Hash, PublicKey};
 
 use crate::account::{self, BaseWriter, Beginning, Network, new_key_prefix};
-use crate::books::Books;
+use crate::books::{Books, Unchecked};
 use crate::config::Config;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::giving_up::PATIENCE;
@@ -52,6 +52,7 @@ pub struct ForgottenKeys {
     is_new: bool,
     /// The parts of an import wait out their gaps one after another.
     turn: Arc<Mutex<()>>,
+    unchecked: Arc<Unchecked>,
 }
 
 impl ForgottenKeys {
@@ -68,6 +69,7 @@ impl ForgottenKeys {
             nodes: Nodes::new(clients.into())?,
             is_new: new_seed::is_new(config, books.seeds()),
             turn: Arc::default(),
+            unchecked: Unchecked::new(books).into(),
         })
     }
 
@@ -92,7 +94,7 @@ impl ForgottenKeys {
             match timeout(patience, self.payment_of_new(part)).await {
                 Ok(Ok(None)) => left = &left[part.len()..],
                 Ok(Ok(found)) => return self.bar(found).await,
-                _ => return Ok(self.books.note_unchecked(left).await?),
+                _ => return self.unchecked.add(left).await,
             }
         }
         Ok(())

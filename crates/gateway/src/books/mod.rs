@@ -113,6 +113,7 @@ pub use self::search::{PaymentFilter, PaymentPage};
 pub use self::sent::Sent;
 pub use self::statement::{Line, Period, Statement};
 pub use self::treasury::TreasuryFilter;
+pub use self::unchecked::Unchecked;
 pub use self::webhooks::{Body, Fate, Leased, ReplayRequest, Replayed, Run, WebhookPage};
 pub(crate) use self::working::Author;
 use self::working::WorkingSet;
