@@ -23,7 +23,7 @@ use crate::wallets::{Wallet, Wallets};
 use crate::workload::Gateways;
 
 /// For each firm. Every one waits for a ledger.
-const CUSTOMERS_AT_ONCE: usize = 16_000;
+const CUSTOMERS_AT_ONCE: usize = 32_000;
 /// A payment has up to 255 outputs, and one is its change.
 const DEPOSITS_IN_A_PAYMENT: usize = 254;
 const PAYMENTS_AT_ONCE: usize = 64;

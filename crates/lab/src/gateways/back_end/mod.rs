@@ -7,6 +7,7 @@ mod bulk;
 mod ordering;
 mod payouts;
 mod receiver;
+mod verifier;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
@@ -21,6 +22,7 @@ pub use self::api::{Api, Call};
 use self::api::Failure;
 use self::balancer::Balancer;
 use self::bulk::Bulk;
+use self::verifier::Verifier;
 use super::record::{Fate, Record};
 use super::terms::{Firm, WEBHOOK_SECRET};
 use crate::clock::{Clock, Micros};
@@ -51,7 +53,7 @@ pub struct BackEnd {
     bulks: Vec<[OnceLock<Bulk>; 2]>,
     workers: Semaphore,
     known_ledger: AtomicU64,
-    verifier: standardwebhooks::Webhook,
+    verifier: Verifier,
 }
 
 /// What faults do to its receiver of webhooks now.
@@ -85,7 +87,7 @@ impl BackEnd {
             firms: gateways.firms.iter().map(|it| it.name.clone()).collect(),
             workers: Semaphore::new(AT_ONCE),
             known_ledger: AtomicU64::new(0),
-            verifier: standardwebhooks::Webhook::new(WEBHOOK_SECRET)?,
+            verifier: Verifier::new(WEBHOOK_SECRET)?,
         }))
     }
 

@@ -71,6 +71,8 @@ impl Gateway {
         key_file::write(&self.folder.join("admin.key"), &test_key(firm))?;
         let seed = seed_of(firm);
         key_file::write(&self.folder.join("seed.key"), &seed)?;
+        // As `init` would. For any other seed, the nodes are asked about each new customer's past.
+        trellis_gateway::note_new_seed(&self.folder, &seed.seed())?;
         let key = Applicant::for_new_gateway(&seed.seed());
         let whose = format!("--network {network} --firm {firm} --gateway-key {key}");
         self.run(&format!("certify {whose} --key admin.key"))
