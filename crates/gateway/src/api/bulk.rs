@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::DefaultBodyLimit;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use futures_util::future::join_all;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, join_all};
 use serde::de::Error;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -22,13 +23,15 @@ use super::payments::Wait;
 use super::state::{Api, Routes, Shared};
 use crate::config::Scope;
 use crate::door::Kind;
-use crate::error::{ApiError, ErrorCode};
+use crate::error::{ApiError, ErrorCode, Reply};
 use crate::http::InBody;
 use crate::model::{Payment, PaymentRequest, RemittanceRequest};
 
 pub const PATH: &str = "/v1/orders";
 const MAX_ORDERS: usize = 1_000;
 const MAX_BODY_BYTES: usize = 4 << 20;
+/// Room for the answer to a remittance.
+const ANSWER_BYTES: usize = 1_280;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -144,7 +147,11 @@ pub async fn create_orders(
         .filter(|it| it.retry)
         .max_by_key(|it| it.retry_after_s);
     let retry_after = latest.and_then(ApiError::retry_after);
-    Ok((retry_after, Json(BulkAnswers { answers })).into_response())
+    // `Json` would write each token through a buffer that it grows again and again.
+    let mut body = Vec::with_capacity(ANSWER_BYTES * answers.len());
+    serde_json::to_writer(&mut body, &BulkAnswers { answers })
+        .expect("it has only strings for keys");
+    Ok((retry_after, [(CONTENT_TYPE, "application/json")], body).into_response())
 }
 
 async fn answer(
@@ -156,7 +163,7 @@ async fn answer(
 ) -> BulkAnswer {
     let outcome = async {
         let pass = api.door.enter(kind, Some(&key)).await?;
-        let outcome = Box::pin(carry_out(api, token, &text, wait)).await;
+        let outcome = carry_out(api, token, &text, wait).await;
         pass.leave(outcome.as_ref().err());
         outcome.map(Box::new)
     };
@@ -176,44 +183,65 @@ async fn carry_out(
     token: &Credential,
     text: &RawValue,
     wait: Duration,
-) -> Result<Payment, ApiError> {
-    let order: BulkOrder = serde_json::from_str(text.get()).expect("its label has been read");
-    let key = &*order.key;
-    IdempotencyKey::check(key)?;
-    let audited = |action| Audited {
+) -> Reply<Payment> {
+    let Started {
+        key,
+        logged,
+        paying,
+    } = start(api, token, text, wait)?;
+    let Some((action, body)) = logged else {
+        return paying.await;
+    };
+    let audited = Audited {
         books: &api.books,
         token: token.name.as_str(),
         action,
-        key: Some(key),
+        key: Some(&key),
         customer: None,
     };
-    match (order.payment, order.remittance) {
-        (Some(request), None) => {
-            let paying = Box::pin(api.orders.pay(token, key, &request, wait));
-            logged(audited("POST /v1/payments"), &request, paying).await
-        }
-        (None, Some(request)) => {
-            let paying = Box::pin(api.remittances.remit(token, key, request.clone(), wait));
-            logged(audited("POST /v1/remittances"), &request, paying).await
-        }
-        _ => {
-            Err(ErrorCode::BadRequest.because("an order has either a `payment` or a `remittance`"))
-        }
-    }
-}
-
-async fn logged(
-    audited: Audited<'_>,
-    request: &impl Serialize,
-    paying: impl Future<Output = Result<Payment, ApiError>>,
-) -> Result<Payment, ApiError> {
-    if !audited.books.has_compliance() {
-        return paying.await;
-    }
-    audited.begin(&json!(request).to_string()).await?;
+    Box::pin(audited.begin(&body)).await?;
     let outcome = paying.await;
     if let Err(error) = &outcome {
-        audited.fail(error).await;
+        Box::pin(audited.fail(error)).await;
     }
     outcome
+}
+
+/// An order that has been read. Only its box is large, so one that waits at the door takes little memory.
+struct Started<'a> {
+    key: String,
+    /// Its route and its body, if there is an audit log.
+    logged: Option<(&'static str, String)>,
+    paying: BoxFuture<'a, Reply<Payment>>,
+}
+
+fn start<'a>(
+    api: &'a Api,
+    token: &'a Credential,
+    text: &RawValue,
+    wait: Duration,
+) -> Reply<Started<'a>> {
+    let order: BulkOrder = serde_json::from_str(text.get()).expect("its label has been read");
+    IdempotencyKey::check(&order.key)?;
+    let (key, is_logged) = (order.key.clone(), api.books.has_compliance());
+    let (logged, paying) = match (order.payment, order.remittance) {
+        (Some(request), None) => (
+            is_logged.then(|| ("POST /v1/payments", json!(request).to_string())),
+            async move { api.orders.pay(token, &key, &request, wait).await }.boxed(),
+        ),
+        (None, Some(request)) => (
+            is_logged.then(|| ("POST /v1/remittances", json!(request).to_string())),
+            async move { api.remittances.remit(token, &key, request, wait).await }.boxed(),
+        ),
+        _ => {
+            return Err(
+                ErrorCode::BadRequest.because("an order has either a `payment` or a `remittance`")
+            );
+        }
+    };
+    Ok(Started {
+        key: order.key,
+        logged,
+        paying,
+    })
 }

@@ -143,15 +143,16 @@ impl Chain {
     }
 
     pub fn hash(&self, before: &Hash, entry: &AuditEntry) -> Hash {
-        let covered = json!([
+        let covered = (
             before,
             entry.sequence,
             entry.time_ms,
-            entry.actor,
-            entry.action,
-            entry.detail
-        ]);
-        self.keys.tag("audit", covered.to_string().as_bytes())
+            &entry.actor,
+            &entry.action,
+            &entry.detail,
+        );
+        let covered = serde_json::to_vec(&covered).expect("it has no map");
+        self.keys.tag("audit", &covered)
     }
 
     /// Other processes may use the same file.

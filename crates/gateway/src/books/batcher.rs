@@ -12,6 +12,8 @@ use crate::error::{ApiError, Reply};
 const MOST_AT_ONCE: usize = 4_096;
 /// Batches begin this far apart, since a transaction costs as much as a hundred rows. A lone request waits for nothing.
 const GAP: Duration = Duration::from_millis(8);
+/// After a batch that several have shared. Halving it would save each 4 ms, and cost a gateway and its database about half a core.
+const BUSY_GAP: Duration = Duration::from_millis(16);
 
 /// Each in the queue has a caller that waits, which bounds it.
 pub struct Batcher<T, R>(mpsc::UnboundedSender<(T, oneshot::Sender<Reply<R>>)>);
@@ -26,7 +28,7 @@ impl<T: Send + 'static, R: Send + 'static> Batcher<T, R> {
         tokio::spawn(async move {
             let (mut group, mut rounds) = (Vec::new(), Rounds::new());
             while queue.recv_many(&mut group, MOST_AT_ONCE).await > 0 {
-                let began = Instant::now();
+                let (began, gap) = (Instant::now(), if group.len() > 1 { BUSY_GAP } else { GAP });
                 let waiting = group.drain(..).filter(|(_, reply)| !reply.is_closed());
                 let (items, replies): (Vec<_>, Vec<_>) = waiting.unzip();
                 let replies = replies.into_iter();
@@ -37,7 +39,7 @@ impl<T: Send + 'static, R: Send + 'static> Batcher<T, R> {
                     Err(error) => replies.for_each(|to| _ = to.send(Err(error.clone()))),
                 }
                 rounds.note_end(began);
-                sleep_until(began + GAP).await;
+                sleep_until(began + gap).await;
             }
         });
         Batcher(sender)

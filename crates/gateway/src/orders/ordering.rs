@@ -95,12 +95,12 @@ impl Orders {
         if let Some(fields) = request.as_object_mut() {
             fields.retain(|_, value| !value.is_null());
         }
-        let keys = self.books.keys();
+        let (keys, text) = (self.books.keys(), serde_json::to_vec(&request));
         Ok(Ordering {
             key: Key {
                 id: keys.id_of_key(key),
                 text: to_text("the header Idempotency-Key", key)?,
-                request: keys.tag("request", request.to_string().as_bytes()),
+                request: keys.tag("request", &text.expect("a value has only strings for keys")),
                 token: token.name.clone(),
             },
             came: Instant::now(),
