@@ -8,6 +8,7 @@ mod failure;
 mod fates;
 mod leases;
 mod round;
+mod signer;
 
 use reqwest::StatusCode;
 use reqwest::header::CONTENT_TYPE;
@@ -17,6 +18,7 @@ use standardwebhooks::{HEADER_WEBHOOK_ID, HEADER_WEBHOOK_SIGNATURE, HEADER_WEBHO
 
 pub use self::delivery::{gateway_name, heed_events, pass_over_events, record_deliveries};
 use self::failure::{Failure, FailureLog};
+use self::signer::Signer;
 use crate::clock::{now_ms, timestamp};
 use crate::http::MAX_BODY_BYTES;
 use crate::model::{Event, Screening};
@@ -24,7 +26,7 @@ use crate::{SetupError, config};
 
 pub struct Webhooks {
     http: reqwest::Client,
-    signer: standardwebhooks::Webhook,
+    signer: Signer,
     url: String,
     batch_size: Option<usize>,
     screening_url: Option<String>,
@@ -38,7 +40,7 @@ impl Webhooks {
         screening_url: Option<String>,
         http: reqwest::Client,
     ) -> Result<Webhooks, SetupError> {
-        let signer = standardwebhooks::Webhook::new(&config.secret).map_err(|_| {
+        let signer = Signer::new(&config.secret).ok_or_else(|| {
             SetupError::Config("the webhook's secret must be whsec_ and base64".into())
         })?;
         Ok(Webhooks {
@@ -91,9 +93,8 @@ impl Webhooks {
         id: &str,
         body: String,
     ) -> Result<(StatusCode, Vec<u8>), Failure> {
-        let seconds = (now_ms() / 1_000) as i64;
-        let signature = self.signer.sign(id, seconds, body.as_bytes());
-        let signature = signature.map_err(|error| Failure::new(error.to_string()))?;
+        let seconds = now_ms() / 1_000;
+        let signature = self.signer.sign(id, seconds, &body);
         let request = self
             .http
             .post(url)

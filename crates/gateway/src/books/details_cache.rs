@@ -87,6 +87,11 @@ impl DetailsCache {
         matches!(needed, Needed::Ledger(it) if it <= head.last.sequence)
             .then(|| self.texts.get(self.working.era(), hash))?
     }
+
+    pub(super) fn awaits_payee(&self, hash: Hash) -> bool {
+        let text = self.texts.passing.get(self.working.era(), hash);
+        text.is_some_and(|it| may_get_a_payee(&it))
+    }
 }
 
 impl Texts {
@@ -117,10 +122,9 @@ impl Texts {
                 Spared::Details(row) => self.passing.put(era, row.id, &row.details),
                 Spared::Beneficiary(it) => {
                     let text = self.passing.get(era, it.id);
-                    if let Some(whole) =
-                        text.and_then(|text| with_beneficiary(&text, &it.beneficiary))
-                    {
-                        self.passing.put(era, it.id, &whole);
+                    match text.and_then(|text| with_beneficiary(&text, &it.beneficiary)) {
+                        Some(whole) => self.passing.put(era, it.id, &whole),
+                        None => self.passing.remove(era, it.id),
                     }
                 }
                 _ => {}

@@ -15,7 +15,7 @@ use super::paging::bad_cursor;
 use super::tables::decode;
 use crate::database::{Cell, Param, Result, Session, read_as};
 use crate::error::ApiError;
-use crate::model::{Balance, Entry, EntryKind, HistoryPage, Particulars, name_of};
+use crate::model::{Balance, Entry, EntryKind, HistoryPage, Particulars, Payment, name_of};
 
 type Reply<T> = std::result::Result<T, ApiError>;
 
@@ -54,14 +54,29 @@ pub(super) enum Described {
 
 /// One that was received.
 #[derive(Clone, Default)]
-struct Remittance {
+pub(super) struct Remittance {
     refund_of: Option<String>,
     told: Particulars,
     details_lost: bool,
 }
 
+impl Remittance {
+    /// `told` is what its details say, if those are at hand.
+    pub(super) fn of(Received { credit, .. }: &Received, told: Option<Particulars>) -> Remittance {
+        Remittance {
+            refund_of: match credit.source {
+                Source::Refund { of, .. } => Some(format!("pay_{of}")),
+                Source::Remittance { .. } => None,
+            },
+            details_lost: credit.details.is_some()
+                && told.as_ref().is_none_or(|it| it.is_partly_erased),
+            told: told.unwrap_or_default(),
+        }
+    }
+}
+
 impl EntryRow {
-    fn of(entry: &rows::Entry) -> Option<EntryRow> {
+    pub(super) fn of(entry: &rows::Entry) -> Option<EntryRow> {
         let (counterparty, firm) = other_side(entry);
         Some(EntryRow {
             customer: entry.customer.to_string(),
@@ -82,6 +97,17 @@ impl EntryRow {
 
     fn cursor(&self) -> String {
         format!("{}-{}-{}", self.ledger, self.place, self.asset)
+    }
+
+    /// The order that it takes to show it.
+    pub(super) fn order_id(&self) -> Option<Id> {
+        parse_id(self.payment.as_ref()?).filter(|_| self.kind != EntryKind::TransferReceived)
+    }
+
+    /// The same for a remittance that was received.
+    pub(super) fn remittance_id(&self) -> Option<Id> {
+        self.is_from_a_partner()
+            .then(|| parse_id(&self.reference))?
     }
 
     fn is_from_a_partner(&self) -> bool {
@@ -220,59 +246,66 @@ impl Books {
     ) -> Result<Vec<Entry>> {
         self.load_names(session, rows.iter().map(|row| row.asset).collect())
             .await?;
-        let ids = Vec::from_iter(
-            rows.iter()
-                .filter(|row| row.kind != EntryKind::TransferReceived)
-                .filter_map(|row| parse_id(row.payment.as_ref()?)),
-        );
+        let ids = Vec::from_iter(rows.iter().filter_map(EntryRow::order_id));
         let answers = at_hand.answers(session, ids).await?;
         let payments = self.show_payments(session, &answers).await?;
         let payments = HashMap::<_, _>::from_iter(payments.iter().map(|it| (&it.id, it)));
         let received = self.remittances_in(session, rows, at_hand).await?;
         let show = |row: &EntryRow| {
-            let id = row.payment.as_ref().map(|id| format!("pay_{id}"));
-            let order = id.as_ref().and_then(|id| payments.get(id));
-            let (payment, refund) = match row.is_from_a_customer() {
-                true => (None, order),
-                false => (order, None),
-            };
-            let remittance = parse_id(&row.reference)
-                .and_then(|id| received.get(&id))
-                .filter(|_| row.is_from_a_partner());
-            let Remittance {
-                refund_of,
-                told,
-                details_lost,
-            } = remittance.cloned().unwrap_or_default();
-            let (details, ivms101) = match payment.filter(|_| described == Described::SentToo) {
-                Some(sent) => (sent.details.clone(), sent.ivms101.clone()),
-                None => (told.details, told.ivms101),
-            };
-            Entry {
-                cursor: row.cursor(),
-                customer: row.customer.clone(),
-                kind: row.kind,
-                asset: self.assets().code(row.asset),
-                amount: self.assets().format(row.asset, row.amount),
-                ledger: row.ledger,
-                close_time_ms: row.close_time_ms,
-                ledger_payment: row.ledger_payment,
-                counterparty: (payment.map(|it| &it.to).filter(|to| !to.is_empty()))
-                    .or(row.counterparty.as_ref())
-                    .cloned(),
-                payment: id.clone(),
-                firm: row.firm.clone(),
-                reference: row.reference.clone(),
-                refund_of: refund_of.or_else(|| refund?.refund_of.clone()),
-                review: row.review.as_ref().map(|it| self.review_ids.id_of(it)),
-                part: None,
-                may_be_remittance: None,
-                details,
-                ivms101,
-                details_lost: details_lost || payment.is_some_and(|it| it.details_lost),
-            }
+            let order = (row.payment.as_ref()).and_then(|id| payments.get(&format!("pay_{id}")));
+            let remittance = row.remittance_id().and_then(|id| received.get(&id));
+            self.show_entry(
+                row,
+                order.copied(),
+                remittance.cloned().unwrap_or_default(),
+                described,
+            )
         };
         Ok(rows.iter().map(show).collect())
+    }
+
+    pub(super) fn show_entry(
+        &self,
+        row: &EntryRow,
+        order: Option<&Payment>,
+        Remittance {
+            refund_of,
+            told,
+            details_lost,
+        }: Remittance,
+        described: Described,
+    ) -> Entry {
+        let (payment, refund) = match row.is_from_a_customer() {
+            true => (None, order),
+            false => (order, None),
+        };
+        let (details, ivms101) = match payment.filter(|_| described == Described::SentToo) {
+            Some(sent) => (sent.details.clone(), sent.ivms101.clone()),
+            None => (told.details, told.ivms101),
+        };
+        Entry {
+            cursor: row.cursor(),
+            customer: row.customer.clone(),
+            kind: row.kind,
+            asset: self.assets().code(row.asset),
+            amount: self.assets().format(row.asset, row.amount),
+            ledger: row.ledger,
+            close_time_ms: row.close_time_ms,
+            ledger_payment: row.ledger_payment,
+            counterparty: (payment.map(|it| &it.to).filter(|to| !to.is_empty()))
+                .or(row.counterparty.as_ref())
+                .cloned(),
+            payment: row.payment.as_ref().map(|id| format!("pay_{id}")),
+            firm: row.firm.clone(),
+            reference: row.reference.clone(),
+            refund_of: refund_of.or_else(|| refund?.refund_of.clone()),
+            review: row.review.as_ref().map(|it| self.review_ids.id_of(it)),
+            part: None,
+            may_be_remittance: None,
+            details,
+            ivms101,
+            details_lost: details_lost || payment.is_some_and(|it| it.details_lost),
+        }
     }
 
     /// By their references.
@@ -282,35 +315,13 @@ impl Books {
         rows: &[EntryRow],
         at_hand: &Happenings,
     ) -> Result<HashMap<Id, Remittance>> {
-        let references = Vec::from_iter(
-            rows.iter()
-                .filter(|row| row.is_from_a_partner())
-                .filter_map(|row| parse_id(&row.reference)),
-        );
+        let references = Vec::from_iter(rows.iter().filter_map(EntryRow::remittance_id));
         let received = at_hand.received(session, references).await?;
         let hashes = Vec::from_iter(received.iter().filter_map(|it| it.credit.details));
         let details = self.details_of(session, hashes).await?;
-        let read = |Received {
-                        reference, credit, ..
-                    }: &Received| {
-            let refund_of = match credit.source {
-                Source::Refund { of, .. } => Some(format!("pay_{of}")),
-                Source::Remittance { .. } => None,
-            };
-            let told = credit
-                .details
-                .and_then(|hash| details.get(hash).particulars());
-            let details_lost =
-                credit.details.is_some() && told.as_ref().is_none_or(|it| it.is_partly_erased);
-            let told = told.unwrap_or_default();
-            (
-                *reference,
-                Remittance {
-                    refund_of,
-                    told,
-                    details_lost,
-                },
-            )
+        let read = |it: &Received| {
+            let told = (it.credit.details).and_then(|hash| details.get(hash).particulars());
+            (it.reference, Remittance::of(it, told))
         };
         Ok(received.iter().map(read).collect())
     }

@@ -1,5 +1,4 @@
-//! The events of the last few ledgers, with the rows that they name, in memory. Their webhooks so wait for no save, and need
-//! only personal details from the database.
+//! The events of the last few ledgers, with the rows that they name, in memory. Their webhooks so wait for no save.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -23,7 +22,7 @@ const MOST_AGE_MS: u64 = 10_000;
 pub struct News {
     pub events: Events,
     /// The credits, by their places.
-    entries: HashMap<u32, Entry>,
+    pub entries: HashMap<u32, Entry>,
     pub answers: HashMap<Id, Answered>,
     pub received: HashMap<Id, Received>,
 }

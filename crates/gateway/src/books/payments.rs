@@ -3,6 +3,7 @@
 use trellis_books::records::{Answer, Destination, Order, Progress, Purpose, Status};
 use trellis_books::rows::Answered;
 use trellis_books::{Id, Money, Text};
+use trellis_ledger::AssetId;
 
 use super::Books;
 use crate::database::{Result, Session};
@@ -35,6 +36,17 @@ pub fn kind_of(
     }
 }
 
+/// Those that must be named to show it.
+pub(super) fn assets_of(answer: &Answer) -> impl Iterator<Item = AssetId> {
+    let both = match answer {
+        Answer::Refused(_) | Answer::Intent(_) => None,
+        Answer::Order(it, _) => Some([it.paid.asset, it.received.asset]),
+        Answer::Keyless(it, _) => Some([it.paid.asset, it.received.asset]),
+        Answer::Trade(it, _) => Some([it.gives.asset, it.gets.asset]),
+    };
+    both.into_iter().flatten()
+}
+
 impl Books {
     /// Refusals are left out.
     pub async fn show_payments(
@@ -42,12 +54,7 @@ impl Books {
         session: &mut Session,
         answers: &[Answered],
     ) -> Result<Vec<Payment>> {
-        let assets = answers.iter().flat_map(|it| match &it.answer {
-            Answer::Refused(_) | Answer::Intent(_) => vec![],
-            Answer::Order(it, _) => vec![it.paid.asset, it.received.asset],
-            Answer::Keyless(it, _) => vec![it.paid.asset, it.received.asset],
-            Answer::Trade(it, _) => vec![it.gives.asset, it.gets.asset],
-        });
+        let assets = answers.iter().flat_map(|it| assets_of(&it.answer));
         self.load_names(session, assets.collect()).await?;
         let hashes = answers.iter().filter_map(|it| it.answer.details());
         let details = self.details_of(session, hashes.collect()).await?;

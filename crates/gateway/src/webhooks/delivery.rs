@@ -19,7 +19,7 @@ use crate::http::REPLY_TIME;
 use crate::intake::{Intake, grounds};
 use crate::metrics::Metrics;
 
-/// While no ledger closes, it looks this often for events that have fallen due.
+/// While no ledger brings events, it looks this often for events that have fallen due.
 const RECHECK: Duration = Duration::from_millis(500);
 /// Were it done in every round, two gateways whose clocks differ would call a failing receiver without a pause.
 const RECALL_EVERY: Duration = Duration::from_secs(60);
@@ -29,6 +29,8 @@ const MARK_EVERY: Duration = Duration::from_secs(10);
 impl Webhooks {
     pub async fn deliver(self: Arc<Self>, books: Arc<Books>, metrics: Arc<Metrics>) -> Infallible {
         let (courier, mut recall_at) = (Courier::new(self, books.clone(), metrics), Instant::now());
+        // The last ledger that a round has seen in memory, unless that round has left work.
+        let mut seen = None;
         loop {
             if recall_at <= Instant::now() {
                 recall_at = Instant::now() + RECALL_EVERY;
@@ -38,13 +40,22 @@ impl Webhooks {
                 }
             }
             let (mut posted, mut saved) = (books.in_memory(), books.postings());
-            match courier.start_round().await {
+            let last = posted.borrow().last.sequence;
+            let has_news = |seen, last| last != seen && books.may_have_events_after(seen);
+            let round = async {
+                let is_due = seen.is_none_or(|seen| has_news(seen, last))
+                    || books.are_webhooks_due(now_ms()).await?;
+                Ok(is_due && courier.start_round().await?)
+            };
+            let has_more = round.await;
+            seen = matches!(has_more, Ok(false)).then_some(last);
+            match has_more {
                 Ok(true) => continue,
                 Ok(false) | Err(DatabaseError::Behind) => {}
                 Err(error) => tracing::warn!(%error, "cannot work on the queue of webhooks"),
             }
             tokio::select! {
-                _ = posted.changed() => {}
+                _ = async { posted.wait_for(|it| has_news(last, it.last.sequence)).await.is_ok() } => {}
                 _ = saved.changed(), if !books.has_all_news() => {}
                 () = sleep(RECHECK) => {}
             }

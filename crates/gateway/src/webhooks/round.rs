@@ -37,6 +37,8 @@ pub const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 /// Events that lack a partner's details follow the rest of their run if those come within this time, and else are given back.
 const DETAILS_TIME: Duration = Duration::from_secs(1);
 const DETAILS_PAUSE: Duration = Duration::from_millis(100);
+/// This wait takes no query.
+const PAYEE_PAUSE: Duration = Duration::from_millis(10);
 
 pub struct Courier {
     webhooks: Arc<Webhooks>,
@@ -58,6 +60,14 @@ impl Letter {
         let id = run.id_at(place.1);
         Letter { place, id, text }
     }
+}
+
+/// What an event's body waits for.
+enum Awaited {
+    /// See [`Body::Early`].
+    Recall(Option<Hash>),
+    /// That of these details.
+    Payee(Hash),
 }
 
 struct Round {
@@ -147,7 +157,12 @@ impl Courier {
                 for (place, body) in bodies.into_iter().enumerate() {
                     match body {
                         Body::Whole(text) => letters.push(Letter::new(run, (number, place), text)),
-                        Body::Early(_, transfer) => early.push(((number, place), transfer)),
+                        Body::Early(_, transfer) => {
+                            early.push(((number, place), Awaited::Recall(transfer)))
+                        }
+                        Body::Unnamed(details) => {
+                            early.push(((number, place), Awaited::Payee(details)))
+                        }
                         Body::Missing => {
                             let due_ms = now_ms() + millis(LEASE_TIME);
                             round
@@ -179,26 +194,15 @@ impl Courier {
         Ok(true)
     }
 
-    /// Sends the `early` events of a run, each of which may come with its transfer, once their details have come.
+    /// Sends the `early` events of a run once their details have come.
     async fn follow_up(
         self: Arc<Self>,
         run: Run,
-        early: Vec<(Place, Option<Hash>)>,
+        early: Vec<(Place, Awaited)>,
         happenings: Arc<Happenings>,
     ) -> database::Result<Vec<(Place, Fate)>> {
-        let (places, transfers): (Vec<_>, Vec<_>) = early.into_iter().unzip();
-        let began = Instant::now();
-        while began.elapsed() < DETAILS_TIME {
-            sleep(DETAILS_PAUSE).await;
-            if self
-                .books
-                .being_recalled(transfers.iter().flatten().copied().collect())
-                .await?
-                .is_empty()
-            {
-                break;
-            }
-        }
+        let (places, awaited): (Vec<_>, Vec<_>) = early.into_iter().unzip();
+        self.await_details(awaited).await?;
         let events = Vec::from_iter(places.iter().map(|it| run.part(it.1, 1)));
         let bodies = self.books.write_bodies(&events, &happenings).await?;
         let letters =
@@ -212,6 +216,29 @@ impl Courier {
         };
         let calls = Vec::from_iter(self.in_calls(letters.collect()).into_iter().map(call));
         Ok(join_all(calls).await.concat())
+    }
+
+    async fn await_details(&self, awaited: Vec<Awaited>) -> database::Result<()> {
+        let (mut unnamed, mut recalled, began) = (Vec::new(), Vec::new(), Instant::now());
+        for it in awaited {
+            match it {
+                Awaited::Recall(transfer) => recalled.push(transfer),
+                Awaited::Payee(details) => unnamed.push(details),
+            }
+        }
+        while !recalled.is_empty() && began.elapsed() < DETAILS_TIME {
+            sleep(DETAILS_PAUSE).await;
+            let transfers = recalled.iter().flatten().copied().collect();
+            if self.books.being_recalled(transfers).await?.is_empty() {
+                break;
+            }
+        }
+        for details in unnamed {
+            while self.books.awaits_payee(details) && began.elapsed() < DETAILS_TIME {
+                sleep(PAYEE_PAUSE).await;
+            }
+        }
+        Ok(())
     }
 
     fn in_calls(&self, letters: Vec<Letter>) -> Vec<Vec<Letter>> {
@@ -272,6 +299,12 @@ fn in_groups(runs: Vec<Run>) -> Vec<Vec<Run>> {
 fn batch(letters: &[Letter]) -> (String, String) {
     let (mut ids, time) = (Sha256::new(), timestamp(now_ms()));
     let mut body = format!(r#"{{"type":"batch","timestamp":"{time}","data":["#);
+    body.reserve(
+        letters
+            .iter()
+            .map(|it| it.id.len() + it.text.len() + r#""id":"",,]}"#.len())
+            .sum(),
+    );
     for Letter { id, text, .. } in letters {
         ids.update(id);
         body.extend([r#"{"id":""#, id, r#"","#, text.trim_start_matches('{'), ","]);

@@ -52,6 +52,12 @@ impl Shelf {
         })?
     }
 
+    pub fn remove(&self, era: u64, hash: Hash) {
+        self.in_era(era, hash, |it| {
+            [it.newer.remove(&hash), it.older.remove(&hash)]
+        });
+    }
+
     /// `None` if that era is over.
     fn in_era<T>(&self, era: u64, hash: Hash, work: impl FnOnce(&mut Shard) -> T) -> Option<T> {
         let mut shard = self.shards[usize::from(hash.0[0]) % SHARDS].lock();

@@ -22,12 +22,16 @@ const LEDGER: Key = Key {
     table: "posted_events",
     column: "ledger",
 };
+/// Room for the body of a remittance's event.
+const USUAL_BYTES: usize = 1_536;
 
 /// What there is to send for one event.
 pub enum Body {
     Whole(String),
     /// It lacks details of that transfer, which a partner is being asked for. With no transfer, the twins are.
     Early(String, Option<Hash>),
+    /// It is a remittance's with those details, whose payee this gateway is about to learn.
+    Unnamed(Hash),
     /// The books do not have its event, as when the database has just gone back.
     Missing,
 }
@@ -36,7 +40,7 @@ impl Body {
     pub(super) fn text(self) -> Option<String> {
         match self {
             Body::Whole(text) | Body::Early(text, _) => Some(text),
-            Body::Missing => None,
+            Body::Unnamed(_) | Body::Missing => None,
         }
     }
 }
@@ -70,7 +74,7 @@ impl Happenings {
     }
 
     /// A ledger of the same number on another chain has other ids.
-    fn has(&self, run: &Run, account: &PublicKey) -> Option<bool> {
+    pub(super) fn has(&self, run: &Run, account: &PublicKey) -> Option<bool> {
         let Cursor { ledger, index } = Events::cursor_of(&run.id)?;
         let (_, first, _) = self.0.get(&ledger)?.events.numbered(account).next()?;
         Some(Events::id_after(&first, index)? == run.id)
@@ -80,13 +84,10 @@ impl Happenings {
 impl Happened<'_> {
     /// Its id, and its body.
     fn told_as(&self, kind: &'static str, data: impl Serialize) -> (String, String) {
-        let event = model::Event {
-            kind,
-            timestamp: timestamp(self.time_ms),
-            data,
-        };
-        let body = serde_json::to_string(&event).expect("an event has only strings for keys");
-        (self.id.clone(), body)
+        (
+            self.id.clone(),
+            text_of(kind, &timestamp(self.time_ms), data),
+        )
     }
 }
 
@@ -117,6 +118,31 @@ impl Books {
 
     /// For each event of each of the `runs`.
     pub async fn write_bodies(
+        &self,
+        runs: &[Run],
+        happenings: &Happenings,
+    ) -> Result<Vec<Vec<Body>>> {
+        let fresh = Vec::from_iter(runs.iter().map(|it| self.fresh_bodies(it, happenings)));
+        let mut rest = Vec::new();
+        for (run, bodies) in runs.iter().zip(&fresh) {
+            let are_lacking = Vec::from_iter(bodies.iter().map(Option::is_none));
+            rest.extend((run.split_by(&are_lacking)).filter_map(|(part, it)| it.then_some(part)));
+        }
+        let read = match rest.is_empty() {
+            true => Vec::new(),
+            false => self.read_bodies(&rest, happenings).await?,
+        };
+        let mut read = read.into_iter().flatten();
+        let mut fill = |it: Option<Body>| it.or_else(|| read.next()).expect("each has been read");
+        Ok(Vec::from_iter(
+            fresh
+                .into_iter()
+                .map(|it| it.into_iter().map(&mut fill).collect()),
+        ))
+    }
+
+    /// The same, with the details that the database has.
+    pub(super) async fn read_bodies(
         &self,
         runs: &[Run],
         happenings: &Happenings,
@@ -256,7 +282,7 @@ impl Books {
                     .insert(it.id.clone(), entry.ledger_payment);
                 lacking.lost.insert(it.id.clone(), it.ledger);
             }
-            bodies.extend(entry.map(|entry| it.told_as(kind_of(entry.kind), entry)));
+            bodies.extend(entry.map(|entry| it.told_as(kind_of_entry(entry.kind), entry)));
         }
         let answers = at_hand
             .answers(session, payments.values().map(|it| it.0).collect())
@@ -271,11 +297,8 @@ impl Books {
                 record.beneficiary = None;
             }
             let (_, it) = payments[&payment.id];
-            let kind = match payment.status {
-                PaymentStatus::Confirmed => "payment.confirmed",
-                PaymentStatus::Expired => "payment.expired",
-                // The database has just gone back.
-                PaymentStatus::Pending => continue,
+            let Some(kind) = kind_of_payment(payment.status) else {
+                continue;
             };
             if payment.details_lost || payment.ivms101.iter().any(|it| it.beneficiary.is_none()) {
                 lacking
@@ -318,7 +341,27 @@ impl Books {
     }
 }
 
-fn kind_of(entry: EntryKind) -> &'static str {
+pub(super) fn text_of(kind: &'static str, time: &str, data: impl Serialize) -> String {
+    let (timestamp, mut text) = (time.into(), Vec::with_capacity(USUAL_BYTES));
+    let event = model::Event {
+        kind,
+        timestamp,
+        data,
+    };
+    serde_json::to_writer(&mut text, &event).expect("an event has only strings for keys");
+    String::from_utf8(text).expect("JSON is UTF-8")
+}
+
+/// `None` means that the database has just gone back.
+pub(super) fn kind_of_payment(status: PaymentStatus) -> Option<&'static str> {
+    match status {
+        PaymentStatus::Confirmed => Some("payment.confirmed"),
+        PaymentStatus::Expired => Some("payment.expired"),
+        PaymentStatus::Pending => None,
+    }
+}
+
+pub(super) fn kind_of_entry(entry: EntryKind) -> &'static str {
     match entry {
         EntryKind::Deposit => "deposit.received",
         EntryKind::TransferReceived => "transfer.received",

@@ -18,6 +18,11 @@ impl Books {
         self.working.news.after(saved).is_some()
     }
 
+    /// Whether any that was posted after that `ledger` has events, or memory cannot tell.
+    pub fn may_have_events_after(&self, ledger: u64) -> bool {
+        (self.working.news.after(ledger)).is_none_or(|it| !it.is_empty())
+    }
+
     pub async fn has_delivery_mark(&self) -> Result<bool> {
         let mut session = self.database.as_saved().read().await?;
         Ok(read_mark(&mut session).await? != DeliveryMark::default())

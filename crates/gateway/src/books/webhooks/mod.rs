@@ -7,6 +7,7 @@
 
 mod bodies;
 mod cursor;
+mod fresh;
 mod owed_replays;
 mod queue;
 mod replay;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use trellis_books::records::Cursor;
 use trellis_books::rows::Events;
 
 use super::cursor::{lock_cursor, read_mark, write_cursor};
@@ -38,6 +39,17 @@ pub struct Leased {
 }
 
 impl Books {
+    /// Whether the database has anything for [`Books::lease_webhooks`] to do. It takes no lock.
+    pub async fn are_webhooks_due(&self, now_ms: u64) -> Result<bool> {
+        let sql = "SELECT 1 WHERE EXISTS (SELECT 1 FROM webhooks WHERE due_ms <= $1) OR EXISTS (SELECT 1 FROM owed_replays)
+            OR (SELECT MAX(ledger) FROM posted_events) >= (SELECT ledger FROM webhook_cursor)";
+        let mut session = self.database.as_saved().read().await?;
+        Ok(session
+            .first::<()>(sql, vec![now_ms.into()])
+            .await?
+            .is_some())
+    }
+
     /// Takes about `limit` events that are due, and new ones too if the books have caught up. Until then a later ledger
     /// may still say that those were taken. All fall due again at `until_ms`, in case this gateway dies with them.
     pub async fn lease_webhooks(&self, now_ms: u64, until_ms: u64, limit: usize) -> Result<Leased> {
@@ -114,18 +126,20 @@ impl Books {
             ledgers.remove(&id);
         }
         let (mark, mut runs) = (read_mark(session).await?, Vec::new());
-        for ledger in ledgers.into_values() {
+        for (first_id, ledger) in ledgers {
+            let place = |index| Cursor {
+                ledger: ledger.ledger.sequence,
+                index,
+            };
             let events = Vec::from_iter(
-                ledger
-                    .numbered(&account)
-                    .map(|(place, id, _)| (id, mark.covers(place))),
+                (0..ledger.events.len() as u32).map(|it| (it, mark.covers(place(it)))),
             );
             let is_recent = ledger.close_time_ms.saturating_add(KEEP_MS) > now_ms;
             let alike = events.chunk_by(|a, b| a.1 == b.1);
             for run in alike.flat_map(|it| it.chunks(MAX_BATCH_SIZE)) {
-                let (id, is_taken) = run[0].clone();
+                let (index, is_taken) = run[0];
                 runs.extend((is_recent || !is_taken).then_some(Run {
-                    id,
+                    id: Events::id_after(&first_id, index).expect("it is an event's id"),
                     events: run.len() as u32,
                     body: None,
                     attempts: 1,

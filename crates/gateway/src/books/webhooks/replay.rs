@@ -76,7 +76,7 @@ impl Books {
         let mut events = Vec::from_iter(events.take(limit + 1));
         let next = end_page(&mut events, limit, place_in_list);
         let bodies = self
-            .write_bodies(&events, &self.happenings(&events).await?)
+            .read_bodies(&events, &self.happenings(&events).await?)
             .await?;
         let show = |(event, body): (Run, Body)| {
             Some(TakenWebhook {

@@ -18,6 +18,18 @@ const RENEWAL_MS: u64 = DAY_MS / 24;
 impl Books {
     /// From now on, events get webhooks, since the `gateway` sends them.
     pub async fn heed_events(&self, gateway: &str, now_ms: u64) -> Result<()> {
+        let is_known = format!(
+            "SELECT 1 FROM webhook_senders, webhook_cursor WHERE webhook_senders.id = $1 AND abs(seen_ms - $2) <= {RENEWAL_MS} AND is_passing = 0"
+        );
+        let mut session = self.database.even_if_behind().read().await?;
+        if session
+            .first::<()>(&is_known, vec![gateway.into(), now_ms.into()])
+            .await?
+            .is_some()
+        {
+            return Ok(());
+        }
+        drop(session);
         let mut session = self.database.transaction().await?;
         lock_cursor(&mut session).await?;
         let sql = format!(
