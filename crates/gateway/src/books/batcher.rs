@@ -12,7 +12,7 @@ use crate::error::{ApiError, Reply};
 const MOST_AT_ONCE: usize = 4_096;
 /// Batches begin this far apart, since a transaction costs as much as a hundred rows. A lone request waits for nothing.
 const GAP: Duration = Duration::from_millis(8);
-/// After a batch that several have shared. Halving it would save each 4 ms, and cost a gateway and its database about half a core.
+/// After a batch that several have shared. Halving it would save each 4 ms, and cost a gateway and its database 0.1 to 0.2 cores.
 const BUSY_GAP: Duration = Duration::from_millis(16);
 
 /// Each in the queue has a caller that waits, which bounds it.
