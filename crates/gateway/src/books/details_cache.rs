@@ -16,7 +16,7 @@ use self::shelf::Shelf;
 use super::details_row::with_beneficiary;
 use super::memory::Progress;
 use super::spared::Spared;
-use super::working::WorkingSet;
+use super::position::Position;
 use crate::database::{Database, Needed};
 
 /// For contacts, and all else that had to be read. It holds about a million.
@@ -26,7 +26,7 @@ const PASSING_BYTES: usize = 128 << 20;
 
 pub struct DetailsCache {
     database: Database,
-    working: Arc<WorkingSet>,
+    working: Arc<Position>,
     progress: Arc<Progress>,
     texts: Texts,
 }
@@ -55,7 +55,7 @@ struct Texts {
 }
 
 impl DetailsCache {
-    pub fn new(database: &Database, working: &Arc<WorkingSet>, progress: &Arc<Progress>) -> Self {
+    pub fn new(database: &Database, working: &Arc<Position>, progress: &Arc<Progress>) -> Self {
         DetailsCache {
             database: database.clone(),
             working: working.clone(),

@@ -43,6 +43,7 @@ mod owed_blocks;
 mod paging;
 mod payments;
 mod payouts;
+mod position;
 mod posting;
 mod progress;
 mod putting_back;

@@ -7,11 +7,9 @@ use trellis_books::{Block, Text};
 
 use super::Books;
 use super::tables::{decode, encode};
+use super::working::exchange::UNPOSTED;
 use crate::database::{Database, Result, Session};
 use crate::error::Reply;
-
-/// The clauses that select those which are not posted.
-pub const UNPOSTED: &str = "FROM owed_blocks WHERE body IS NOT NULL";
 
 impl Books {
     /// Whether the customer is to be blocked as soon as a ledger closes.

@@ -1,7 +1,6 @@
 //! The thread that hands out what the engine has found, in that order. So whoever gets an answer sees the head that it is from.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::sync::mpsc::Receiver;
 
 use tokio::sync::oneshot;
@@ -9,7 +8,8 @@ use tokio::task::spawn_blocking;
 use trellis_books::rows::{Address, Head};
 use trellis_engine::{Output, Posting, Step, Unposted};
 
-use super::{Backlog, Shared, Unsaved};
+use super::backlog::{Backlog, Unsaved};
+use super::shared::Shared;
 use crate::books::memory::Trust;
 
 pub enum Parcel {
@@ -41,8 +41,8 @@ pub fn run(shared: &Shared, parcels: Receiver<Vec<Parcel>>) {
 }
 
 fn restart(shared: &Shared, step: Step, head: Arc<Head>) {
-    shared.era.fetch_add(1, Ordering::SeqCst);
-    shared.head.send_replace(head.clone());
+    shared.position.begin_era();
+    shared.position.move_to(head.clone());
     let _unsaved = shared.with_backlog(|it| std::mem::replace(it, Backlog::new(step, head)));
 }
 
@@ -55,7 +55,7 @@ fn publish(shared: &Shared, posting: Posting, trust: Option<Trust>) -> Vec<Addre
         posted,
     } = posting;
     if !posted.erased.is_empty() {
-        shared.era.fetch_add(1, Ordering::SeqCst);
+        shared.position.begin_era();
     }
     shared.news.add(&head, &posted, &changes);
     let (addresses, head) = (changes.addresses.changes(), Arc::new(head));
@@ -69,6 +69,6 @@ fn publish(shared: &Shared, posting: Posting, trust: Option<Trust>) -> Vec<Addre
             trust,
         })
     });
-    shared.head.send_replace(head);
+    shared.position.move_to(head);
     addresses
 }

@@ -13,7 +13,8 @@ use trellis_ledger::Hash;
 
 use super::courier::{Parcel, Poster};
 use super::exchange::{Exchanger, Known};
-use super::{Shared, fetching};
+use super::fetching;
+use super::shared::Shared;
 use crate::clock::{millis, now_ms};
 use crate::database::DatabaseError;
 

@@ -7,9 +7,11 @@ use trellis_books::rows::Head;
 use trellis_engine::{Call, Epoch, Reply, TurnName};
 
 use crate::books::loading::read_head;
-use crate::books::owed_blocks::UNPOSTED;
 use crate::books::tables::{decode, encode};
 use crate::database::{Database, DatabaseError, Needed, Result};
+
+/// The clauses that select the blocks which are not posted.
+pub const UNPOSTED: &str = "FROM owed_blocks WHERE body IS NOT NULL";
 
 #[derive(Clone)]
 pub struct Exchanger {

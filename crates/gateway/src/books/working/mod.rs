@@ -8,14 +8,14 @@ mod courier;
 mod driver;
 pub(super) mod exchange;
 mod fetching;
+mod shared;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Sender, channel};
 
-use parking_lot::Mutex;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use trellis_books::rows::{Address, Answered, Head};
 use trellis_books::{Asked, Authority, Books as Rows, Grounds, Id, Request, Stamp, Stop};
 use trellis_engine::{
@@ -23,14 +23,14 @@ use trellis_engine::{
 };
 use trellis_ledger::Hash;
 
-pub use self::backlog::{Backlog, Lag, Unsaved};
+pub use self::backlog::Unsaved;
 pub use self::driver::Author;
 use self::driver::{Driver, Input};
+use self::shared::Shared;
 use super::loading::read_head;
 use super::memory::Trust;
-use super::news::LatestNews;
 use crate::database::{Database, DatabaseError, Result, Session};
-use crate::error::{ApiError, ErrorCode, Reply};
+use crate::error::Reply;
 
 /// The grounds of a request that has just come. Keep them through all its attempts.
 pub fn grounds(authority: impl Into<Authority>) -> Grounds {
@@ -44,71 +44,11 @@ pub struct WorkingSet {
     shared: Arc<Shared>,
 }
 
-/// What the threads show of the working set.
-pub struct Shared {
-    database: Database,
-    head: watch::Sender<Arc<Head>>,
-    lag: watch::Sender<Lag>,
-    backlog: Mutex<Backlog>,
-    era: AtomicU64,
-    /// That of the last exchange or fetch which failed.
-    failure: Mutex<Option<ApiError>>,
-    pub news: LatestNews,
-}
-
 impl std::ops::Deref for WorkingSet {
     type Target = Shared;
 
     fn deref(&self) -> &Shared {
         &self.shared
-    }
-}
-
-impl Shared {
-    pub fn head(&self) -> Arc<Head> {
-        self.head.borrow().clone()
-    }
-
-    pub fn heads(&self) -> watch::Receiver<Arc<Head>> {
-        self.head.subscribe()
-    }
-
-    pub fn lag(&self) -> Lag {
-        *self.lag.borrow()
-    }
-
-    /// It rises at each posted erasure, and whenever memory starts again and so may have passed over one.
-    pub fn era(&self) -> u64 {
-        self.era.load(Ordering::SeqCst)
-    }
-
-    pub async fn until(&self, holds: impl FnMut(&Lag) -> bool) {
-        let _ = self.lag.subscribe().wait_for(holds).await;
-    }
-
-    /// Returns once all that is posted now has been saved, or forgotten.
-    pub async fn saved(&self) {
-        let posted = self.lag().posted;
-        self.until(|lag| lag.saved >= posted).await;
-    }
-
-    pub fn with_backlog<T>(&self, change: impl FnOnce(&mut Backlog) -> T) -> T {
-        let mut backlog = self.backlog.lock();
-        let outcome = change(&mut backlog);
-        if self.lag() != backlog.lag() {
-            self.lag.send_replace(backlog.lag());
-        }
-        outcome
-    }
-
-    /// Only whoever [writes](Author) knows why books are not ready.
-    pub fn explain(&self, why: Unanswered) -> ApiError {
-        match why {
-            Unanswered::Full => ErrorCode::TryLater
-                .because("the gateway is overloaded; send the same request again"),
-            Unanswered::Failed => (self.failure.lock().clone()).expect("it is noted first"),
-            Unanswered::Behind | Unanswered::Unready => DatabaseError::Behind.into(),
-        }
     }
 }
 
@@ -128,15 +68,7 @@ impl WorkingSet {
             false => limits,
         };
         let engine = Engine::new(Head::clone(&head), network, limits);
-        let shared = Arc::new(Shared {
-            database: database.as_saved(),
-            head: watch::Sender::new(head.clone()),
-            lag: watch::Sender::default(),
-            backlog: Backlog::new(0, head).into(),
-            era: AtomicU64::new(0),
-            failure: Mutex::default(),
-            news: LatestNews::default(),
-        });
+        let shared = Arc::new(Shared::new(database, head));
         let ((inbox, inputs), (parcels, to_deliver)) = (channel(), channel());
         let (driver, for_courier) = (
             Driver::new(engine, shared.clone(), inbox.clone(), parcels),
