@@ -15,8 +15,8 @@ use trellis_ledger::Hash;
 use self::shelf::Shelf;
 use super::details_row::with_beneficiary;
 use super::memory::Progress;
-use super::spared::Spared;
 use super::position::Position;
+use super::spared::Spared;
 use crate::database::{Database, Needed};
 
 /// For contacts, and all else that had to be read. It holds about a million.

@@ -136,7 +136,10 @@ impl Books {
             audit_log: AuditLog::new(putting_back.clone(), owner.has_compliance),
             putting_back,
             erasure_finished: Default::default(),
-            details: Details::new(&database, DetailsCache::new(&database, &working.position, &progress)),
+            details: Details::new(
+                &database,
+                DetailsCache::new(&database, &working.position, &progress),
+            ),
             keys,
             seeds: owner.seeds,
             genesis,

@@ -4,9 +4,9 @@ use futures_util::future::try_join_all;
 use trellis_books::{Extract, Text};
 use trellis_engine::{Claim, Contacts, Fetch};
 
-use crate::books::loading::{self, read_head};
 use crate::books::contact::Contact;
 use crate::books::details;
+use crate::books::loading::{self, read_head};
 use crate::database::{Database, Result};
 
 /// Rows are fetched on up to this many connections, so that their reads from a disk overlap.
