@@ -112,6 +112,12 @@ impl Keys {
         hex::encode(&self.tag("pseudonym", &subject).0[..16])
     }
 
+    /// It goes into the details of the remittance with that reference, whose sender chose all the rest and their salt. So the
+    /// sender cannot look for two texts with one short hash. It is told only in a recall, when the hash is long fixed.
+    pub(crate) fn nonce_of_offer(&self, reference: Id) -> Id {
+        Id::of(self.tag("offer's nonce", &reference.0))
+    }
+
     /// A message authentication code that only this firm's gateways can make.
     pub(crate) fn tag(&self, purpose: &str, message: &[u8]) -> Hash {
         TAG.hash_of(&(self.tag_secret, purpose, message))

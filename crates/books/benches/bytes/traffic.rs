@@ -1,4 +1,5 @@
 //! The appends of all firms. Keys and customers' ids are like the lab's, and every order but a refusal has details.
+//! Only those of remittances have short hashes.
 
 use std::collections::VecDeque;
 
@@ -103,6 +104,13 @@ impl Traffic {
         }
     }
 
+    fn details(&mut self, tie: Id) -> Hash {
+        match (Hash(self.rng.random()), self.form.has_short_hashes) {
+            (whole, true) => tied(whole, tie),
+            (whole, false) => whole,
+        }
+    }
+
     fn uuid(&mut self) -> String {
         let it = format!("{:032x}", self.rng.random::<u128>());
         [&it[..8], &it[8..12], &it[12..16], &it[16..20], &it[20..]].join("-")
@@ -164,7 +172,7 @@ impl Traffic {
             fee: 0,
             quote: None,
             reference: Vec::new(),
-            details: Some(self.hash()),
+            details: Some(Hash(self.rng.random())),
             purpose: None,
         };
         if is_refused {
@@ -181,8 +189,10 @@ impl Traffic {
     }
 
     fn remit(&mut self, mut order: Order, from: usize, desk: Option<usize>, to: usize) {
+        order.details = Some(self.details(order.key.id));
+        let transfer = Hash(self.rng.random());
         let authorization = Step::Authorize {
-            transfer: Hash(self.rng.random()),
+            transfer,
             initiator: address(from),
             expiry_ms: 0,
         };
@@ -212,7 +222,7 @@ impl Traffic {
                 senders_id: order.key.id,
             },
             request: None,
-            details: Some(self.hash()),
+            details: Some(self.details(Id::of(transfer))),
         };
         self.firms[to].deal(Some(authorization), |it| it.credit = Some(credit));
         let moves = legs

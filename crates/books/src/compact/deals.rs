@@ -5,7 +5,7 @@ use trellis_ledger::accounts::{Move, Step};
 use super::DEAL;
 use super::fields::{Decoder, Encoder, Placed, details_flags, flag};
 use crate::records::{Credit, Deal, Destination, Order, Route, Source, Trade};
-use crate::values::Money;
+use crate::values::{Id, Money};
 
 /// A deal's flags, in its first byte.
 const ORDER: u8 = 1;
@@ -79,7 +79,7 @@ impl Encoder {
         let moved = moved(next.filter(|_| has_transfer));
         order.iter().for_each(|it| self.order(it, moved));
         (trade.iter()).for_each(|it| self.trade(it, is_in_the_ledger(head)));
-        (credit.iter()).for_each(|it| self.credit(it, is_in_the_ledger(head)));
+        (credit.iter()).for_each(|it| self.credit(it, is_in_the_ledger(head), deal.tie()));
         has_transfer
     }
 
@@ -88,7 +88,7 @@ impl Encoder {
             (order.paid, order.received),
             (order.fee, order.quote, order.purpose),
         );
-        let flags = details_flags(order.details)
+        let flags = details_flags(order.details, Some(order.key.id))
             | flag(TO_CUSTOMER, matches!(order.to, Destination::Customer(_)))
             | flag(TO_FIRM, matches!(order.to, Destination::Remittance { .. }))
             | flag(REFERENCE, !order.reference.is_empty())
@@ -114,7 +114,7 @@ impl Encoder {
         if flags & TERMS != 0 {
             self.plain(&terms);
         }
-        self.details(order.details);
+        self.details(order.details, flags);
     }
 
     fn trade(&mut self, trade: &Trade, is_in_the_ledger: bool) {
@@ -125,12 +125,12 @@ impl Encoder {
         self.plain(&trade.quote);
     }
 
-    fn credit(&mut self, credit: &Credit, is_in_the_ledger: bool) {
+    fn credit(&mut self, credit: &Credit, is_in_the_ledger: bool, tie: Option<Id>) {
         let usual = match (credit.source, credit.request) {
             (Source::Remittance { senders_id }, None) => Some(senders_id),
             _ => None,
         };
-        let flags = details_flags(credit.details) | flag(UNUSUAL, usual.is_none());
+        let flags = details_flags(credit.details, tie) | flag(UNUSUAL, usual.is_none());
         self.name(&credit.firm, flags);
         match usual {
             Some(senders_id) => self.plain(&senders_id),
@@ -138,7 +138,7 @@ impl Encoder {
         }
         self.hide(|out| out.text(&credit.customer));
         self.money(credit.money, is_in_the_ledger);
-        self.details(credit.details);
+        self.details(credit.details, flags);
     }
 }
 
@@ -152,14 +152,17 @@ impl Decoder<'_> {
             return None;
         }
         let step = self.when(head & TRANSFER, |_| steps.next())?;
-        Some(Deal {
+        let mut deal = Deal {
             route: step.map_or(Some(Route::WithinFirm), route_of)?,
             decided_ms: self.decided_ms,
             deadline_ms: self.when(head & DEADLINE, Decoder::plain)?,
             order: self.when(head & ORDER, |it| it.order(moved(step)))?,
             trade: self.when(head & TRADE, |it| it.trade(is_in_the_ledger(head)))?,
-            credit: self.when(head & CREDIT, |it| it.credit(is_in_the_ledger(head)))?,
-        })
+            credit: None,
+        };
+        let tie = deal.tie();
+        deal.credit = self.when(head & CREDIT, |it| it.credit(is_in_the_ledger(head), tie))?;
+        Some(deal)
     }
 
     fn order(&mut self, moved: Option<(Money, Money)>) -> Option<Order> {
@@ -181,6 +184,7 @@ impl Decoder<'_> {
         let terms = self.when(flags & TERMS, Decoder::plain)?;
         let (fee, quote, purpose) = terms.unwrap_or_default();
         Some(Order {
+            details: self.details(flags, Some(key.id))?,
             key,
             payer,
             paid,
@@ -189,7 +193,6 @@ impl Decoder<'_> {
             fee,
             quote,
             reference,
-            details: self.details(flags)?,
             purpose,
         })
     }
@@ -204,7 +207,7 @@ impl Decoder<'_> {
         })
     }
 
-    fn credit(&mut self, is_in_the_ledger: bool) -> Option<Credit> {
+    fn credit(&mut self, is_in_the_ledger: bool, tie: Option<Id>) -> Option<Credit> {
         let (firm, flags) = self.name()?;
         let usual = |senders_id| (Source::Remittance { senders_id }, None);
         let (source, request) = match flags & UNUSUAL {
@@ -217,7 +220,7 @@ impl Decoder<'_> {
             request,
             customer: self.text()?,
             money: self.money(is_in_the_ledger)?,
-            details: self.details(flags)?,
+            details: self.details(flags, tie)?,
         })
     }
 }

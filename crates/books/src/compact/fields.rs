@@ -5,7 +5,7 @@ use hashbrown::HashMap;
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::Step;
 
-use crate::records::{SHORT_HASH_BYTES, shortened};
+use crate::records::{SHORT_HASH_BYTES, shortened, with_payment};
 use crate::values::{Id, Money, Text};
 
 /// For a customer's id of 64 bytes, which is the longest that a gateway gives, and its length.
@@ -46,8 +46,10 @@ pub fn flag(bit: u8, is_set: bool) -> u8 {
     bit * u8::from(is_set)
 }
 
-pub fn details_flags(details: Option<Hash>) -> u8 {
-    details.map_or(0, |hash| match hash == shortened(hash) {
+/// `tie` is the id that a short one has.
+pub fn details_flags(details: Option<Hash>, tie: Option<Id>) -> u8 {
+    let is_short = |hash| tie.is_some_and(|it| hash == with_payment(hash, it));
+    details.map_or(0, |hash| match is_short(hash) {
         true => SHORT_DETAILS,
         false => WHOLE_DETAILS,
     })
@@ -96,8 +98,12 @@ impl Encoder {
         }
     }
 
-    pub fn details(&mut self, details: Option<Hash>) {
-        details.into_iter().for_each(|hash| self.hash(hash));
+    pub fn details(&mut self, details: Option<Hash>, flags: u8) {
+        match (details, flags & DETAILS) {
+            (Some(hash), SHORT_DETAILS) => self.bytes.extend(&hash.0[..SHORT_HASH_BYTES]),
+            (Some(hash), _) => self.plain(&hash),
+            (None, _) => {}
+        }
     }
 
     /// For texts whose length would tie together the transfers of a customer with an unusual id or key.
@@ -181,10 +187,11 @@ impl<'a> Decoder<'a> {
         Some(hash)
     }
 
-    pub fn details(&mut self, flags: u8) -> Option<Option<Hash>> {
+    pub fn details(&mut self, flags: u8, tie: Option<Id>) -> Option<Option<Hash>> {
         match flags & DETAILS {
             DETAILS => None,
-            form => self.when(form, |input| input.hash(form == SHORT_DETAILS)),
+            SHORT_DETAILS => Some(Some(with_payment(self.hash(true)?, tie?))),
+            form => self.when(form, Decoder::plain),
         }
     }
 }

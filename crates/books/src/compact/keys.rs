@@ -42,13 +42,13 @@ impl Encoder {
             details,
             attempt,
         } = refusal;
-        let flags = details_flags(*details)
+        let flags = details_flags(*details, None)
             | flag(ATTEMPT, attempt.is_some())
             | flag(REFERENCE, attempt.iter().any(|it| !it.reference.is_empty()));
         self.is_public = false;
         self.plain(&(head, flags, reason));
         self.key(key);
-        self.details(*details);
+        self.details(*details, flags);
         if let Some(attempt) = attempt {
             self.text(&attempt.customer);
             self.plain(&attempt.money);
@@ -89,7 +89,7 @@ impl Decoder<'_> {
         Some(Refusal {
             reason,
             key: self.key()?,
-            details: self.details(flags)?,
+            details: self.details(flags, None)?,
             attempt: self.when(flags & ATTEMPT, |input| {
                 Some(Attempt {
                     customer: input.text()?,

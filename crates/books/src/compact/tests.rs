@@ -153,6 +153,12 @@ fn append(items: Vec<Item>) -> (Vec<Record>, Vec<Step>, usize) {
                 Some(Step::Authorize { transfer, .. }) => Route::Authorization { transfer },
                 _ => Route::WithinFirm,
             };
+            // The short ones stand for those that are tied.
+            let tie = deal.tie().unwrap_or(Id([0; 16]));
+            let ordered = deal.order.iter_mut().map(|it| &mut it.details);
+            let details = ordered.chain(deal.credit.iter_mut().map(|it| &mut it.details));
+            (details.flatten().filter(|it| **it == shortened(**it)))
+                .for_each(|it| *it = tied(*it, tie));
         }
         most += most_bytes(&record, step.as_ref().map(|it| (place, it)));
         records.push(record);

@@ -220,6 +220,15 @@ impl Deal {
         self.decided_ms / DAY_MS
     }
 
+    /// The id that its details may be [`tied`](super::tied) to: its order's, or else the reference of the partner's transfer.
+    pub fn tie(&self) -> Option<Id> {
+        match (&self.order, self.route) {
+            (Some(order), _) => Some(order.key.id),
+            (None, Route::Authorization { transfer }) => Some(Id::of(transfer)),
+            (None, _) => None,
+        }
+    }
+
     pub fn debits(&self) -> impl Iterator<Item = Leg<'_>> {
         let paid = self.order.iter().map(|it| (&it.payer, it.paid));
         paid.chain(self.trade.iter().map(|it| (&it.customer, it.gives)))

@@ -23,8 +23,8 @@ pub use self::deals::{
     Claim, Credit, Deal, Destination, Key, Leg, Order, Purpose, Route, Share, Source, Trade,
     net_of_moves,
 };
-pub(crate) use self::hashes::SHORT_HASH_BYTES;
-pub use self::hashes::shortened;
+pub(crate) use self::hashes::{SHORT_HASH_BYTES, with_payment};
+pub use self::hashes::{are_details_of, shortened, tied};
 pub use self::intents::{Ending, Intent};
 pub use self::outcomes::{
     Answer, Attempt, Cancellation, Keyless, Progress, Reason, Received, Refusal, Status,

@@ -111,7 +111,7 @@ fn the_keys_from_a_seed_and_the_bytes_of_each_form_are_pinned() {
         attempt: 1,
     };
     let within = Order {
-        details: Some(shortened(transfer)),
+        details: Some(tied(transfer, id(&uuid(1)))),
         reference: b"invoice".into(),
         ..order(
             &uuid(1),
@@ -153,7 +153,7 @@ fn the_keys_from_a_seed_and_the_bytes_of_each_form_are_pinned() {
         ),
         (
             459,
-            "5f8af779fe5fbf38d881c558cc96de9d0c89cf4ada4d5471b9b7d1270d09d470"
+            "c62f548482f15d0d6ff6c1c77bf5f58b337686b3a29ff3ba8d04bed5c18fdc4e"
         )
     );
 }

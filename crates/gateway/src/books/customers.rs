@@ -60,7 +60,8 @@ impl Books {
     /// The same salt and details give the same row, so this can put back one that was lost.
     pub async fn keep_salted(&self, customer: &Text, salt: Hash, details: String) -> Reply<Hash> {
         let now = self.working.head().last.sequence;
-        self.keep_of_both(customer, None, salt, details, now).await
+        self.keep_of_both(customer, None, salt, details, now, None)
+            .await
     }
 
     /// The same, and an erasure of the `other` customer deletes them too. So does any since the ledger `as_of`.
@@ -71,8 +72,9 @@ impl Books {
         salt: Hash,
         details: String,
         as_of: u64,
+        tie: Option<trellis_books::Id>,
     ) -> Reply<Hash> {
-        let mut row = DetailsRow::new(customer, salt, details, as_of);
+        let mut row = DetailsRow::new(customer, salt, details, as_of).tied_to(tie);
         row.other_customer = other.map(Text::to_string);
         self.details.keep(row).await
     }

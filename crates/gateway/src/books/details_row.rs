@@ -1,8 +1,8 @@
 //! A row of personal details, and what an erasure leaves of one.
 
 use serde::{Deserialize, Serialize};
-use trellis_books::Text;
-use trellis_books::records::details_hash;
+use trellis_books::records::{are_details_of, details_hash, tied};
+use trellis_books::{Id, Text};
 use trellis_ledger::Hash;
 
 use crate::database::Cell;
@@ -46,9 +46,15 @@ impl DetailsRow {
         }
     }
 
+    /// With the short hash of one deal's details, if there is a `tie`.
+    pub fn tied_to(mut self, tie: Option<Id>) -> DetailsRow {
+        self.id = tie.map_or(self.id, |it| tied(self.id, it));
+        self
+    }
+
     /// Whoever can write to the database can make details go missing, but cannot change them.
     pub(super) fn is_true(&self) -> bool {
-        details_hash(&self.salt, &self.details) == self.id
+        are_details_of(self.id, &self.salt, &self.details)
     }
 
     pub(super) fn with_beneficiary(&self) -> Option<String> {

@@ -594,7 +594,7 @@ async fn an_erasure_that_a_rebuild_posts_covers_details_of_the_lost_ledgers(mut 
     it.change(Change::Erasure(ann.clone())).await;
     let lost = it
         .books
-        .keep_of_both(&ann, None, Hash::default(), "Ann".into(), 1_000);
+        .keep_of_both(&ann, None, Hash::default(), "Ann".into(), 1_000, None);
     let (lost, opening) = (
         lost.await.unwrap(),
         it.books.opening_of(&it.model.books.head),

@@ -198,6 +198,9 @@ impl Authorizer {
         let offered = Offered {
             particulars: &welcome.particulars,
             reference,
+            // An earlier release could not give back details with a short hash.
+            nonce: (offer.binding_path.as_ref())
+                .map(|_| self.books.keys().nonce_of_offer(reference)),
         };
         let row = OfferRow::new(
             welcome.as_of,

@@ -19,7 +19,7 @@ use trellis_ledger::PublicKey;
 use super::by_partner::ByPartner;
 use super::identity::Identity;
 use super::link::{Json, Link, OTHER_ACCOUNT, as_ours, unavailable};
-use super::messages::{HOLDING_TIME, MOST_QUESTIONS, Match, Question};
+use super::messages::{HOLDING_TIME, MOST_QUESTIONS, Match, Question, VERSION};
 use super::offer::{Acceptance, Beneficiary, Offer};
 use super::quote::{DeskQuote, PriceList, Wanted};
 use super::treasury::{TreasuryNotice, TreasuryReport};
@@ -152,6 +152,12 @@ impl Partners {
             return Ok(self.books.address());
         }
         Ok((link.greeting().await?.account).address(&self.books.network(), firm))
+    }
+
+    /// Whether `firm` has the newest version of the messages.
+    pub async fn is_up_to_date(&self, firm: &str) -> Reply<bool> {
+        let link = &self.partner(firm).await?.link;
+        Ok(firm == self.books.firm() || link.greeting().await?.version >= VERSION)
     }
 
     /// For the account from which `firm` offers a transfer.

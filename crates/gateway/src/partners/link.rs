@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use trellis_ledger::PublicKey;
 
 use super::identity::{Certificate, Context, Envelope, Identity, Impostor};
-use super::messages::{Greeting, HOLDING_TIME, Message, PASS, PATH, VERSION};
+use super::messages::{Greeting, HOLDING_TIME, LEAST_VERSION, Message, PASS, PATH};
 use super::privacy::{Asking, LastSession, Unreadable};
 use super::quote::PriceList;
 use crate::books::Books;
@@ -150,7 +150,7 @@ impl Link {
         let (greeting, certificate) = self
             .exchange::<Greeting>(&Message::Hello, Duration::ZERO)
             .await?;
-        if greeting.version < VERSION {
+        if greeting.version < LEAST_VERSION {
             return Err(unavailable(
                 &self.firm,
                 "it runs an older release of Trellis, and must be upgraded before it can deal with this one",

@@ -12,8 +12,10 @@ use crate::books::Sought;
 use crate::model::PayeeToken;
 
 pub const PATH: &str = "/partner/v1";
-/// Of these messages. With a gateway of an earlier one, no transfer would settle.
-pub const VERSION: u32 = 1;
+/// Of these messages. From 2 on, a gateway takes offers with a `binding_path`, and recalls with short hashes.
+pub const VERSION: u32 = 2;
+/// With a gateway of an earlier one, no transfer would settle.
+pub const LEAST_VERSION: u32 = 1;
 /// A header with the sender's signed [`Message::Hello`]. A gateway reads little from strangers, and this shows whose a new
 /// connection is before its first message has been read.
 pub const PASS: &str = "trellis-pass";

@@ -7,6 +7,7 @@
 //! transfer, such as its desk, cannot offer it first for a payee of its own.
 
 use serde::{Deserialize, Serialize};
+use trellis_books::BindingPath;
 use trellis_ledger::accounts::{AccountOrigin, Move, Payee, Terms, Transfer};
 use trellis_ledger::{Domain, Hash, PublicKey};
 
@@ -71,6 +72,9 @@ pub struct Offer {
     /// transfer, which only its initiator could make.
     #[serde(default)]
     pub binding: Option<Hash>,
+    /// With one, the transfer's reference is the root that this leads to, and which all of its append's remittances share.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub binding_path: Option<BindingPath>,
     /// For the desk. Without one, it trades only if the amounts are those of its present price.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub quote: Option<DeskQuote>,
@@ -152,9 +156,14 @@ impl Path {
         (!moves.is_empty()).then_some(Terms {
             moves,
             expiry_ms,
-            reference: binding.map_or(Vec::new(), |it| REFERENCE.hash_of(&(firm, it)).0.into()),
+            reference: binding.map_or(Vec::new(), |it| bound_to(firm, it).0.into()),
         })
     }
+}
+
+/// A binding as that of a remittance from `firm`. It is the transfer's reference, or else a leaf under that.
+pub fn bound_to(firm: &str, binding: Hash) -> Hash {
+    REFERENCE.hash_of(&(firm, binding))
 }
 
 impl Offer {
@@ -166,13 +175,16 @@ impl Offer {
             return None;
         }
         let initiator = self.initiator.address(network, firm);
+        let mut terms = (self.path).terms(firm, initiator, self.binding, self.expires_ms)?;
+        if let Some(path) = &self.binding_path {
+            let root = path.reference(self.place, &bound_to(firm, self.binding?))?;
+            terms.reference = root.0.into();
+        }
         Some(Transfer {
             append: self.append,
             place: self.place,
             initiator,
-            terms: self
-                .path
-                .terms(firm, initiator, self.binding, self.expires_ms)?,
+            terms,
         })
     }
 }

@@ -328,6 +328,7 @@ impl Remittances {
                 path: plan.path,
                 expires_ms: transfer.terms.expiry_ms,
                 binding: Some(plan.binding),
+                binding_path: None,
                 quote: plan.quote().filter(|_| desk == Some(firm)).cloned(),
                 announcement: (firm == plan.firm).then(|| plan.announcement.clone()),
             };

@@ -119,6 +119,9 @@ impl Remittances {
         if firm == own {
             plan.note_described(payee.clone().map(Box::new));
         }
+        let desk = plan.exchange.as_ref().map_or(firm, |it| &it.desk);
+        let is_compact =
+            partners.is_up_to_date(firm).await? && partners.is_up_to_date(desk).await?;
         let (order, told) = (&mut placement.order, plan.announcement.particulars(payee));
         let own_payee = placement.credit.as_ref().map(|it| &it.customer);
         plan.details = self
@@ -129,6 +132,7 @@ impl Remittances {
                 plan.announcement.salt,
                 told.encode(),
                 as_of,
+                is_compact.then_some(order.key.id),
             )
             .await?;
         order.details = Some(plan.details);
@@ -324,6 +328,7 @@ impl Remittances {
             Hash(rand::random()),
             welcome.particulars.encode(),
             as_of,
+            Some(placement.order.key.id),
         );
         welcome.credit.details = Some(kept.await?);
         if is_phone(&plan.announcement.payee) {

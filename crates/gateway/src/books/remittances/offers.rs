@@ -35,6 +35,9 @@ pub struct Offered<'a> {
     #[serde(flatten)]
     pub particulars: &'a Particulars,
     pub reference: Id,
+    /// With one, their hash is short. See [`Keys::nonce_of_offer`](crate::keys::Keys::nonce_of_offer).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub nonce: Option<Id>,
 }
 
 /// For the payee's firm.

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use trellis_books::records::{Answer, Destination, Received, Source, details_hash};
+use trellis_books::records::{Answer, Destination, Received, Source, are_details_of};
 use trellis_books::rows::{Answered, Counterparty};
 use trellis_books::{Id, Posted, Text};
 use trellis_ledger::Hash;
@@ -19,6 +19,7 @@ use crate::books::{Books, tables};
 use crate::clock::now_ms;
 use crate::database::{Cell, Key, Result, Session};
 use crate::ivms101::{Person, WITHHELD};
+use crate::keys::Keys;
 use crate::model::Particulars;
 
 const RECALL: Key = Key {
@@ -52,7 +53,13 @@ pub struct Sought {
     /// The hash that the asker's own record has. A firm's sponsor can speak in its name, but cannot read its records.
     #[serde(default)]
     details: Hash,
+    /// What the asker, as the payee's firm, may have put in the details that this hash covers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    nonce: Option<Nonce>,
 }
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Nonce(#[serde(with = "hex")] [u8; 16]);
 
 /// A remittance or a refund, by what the firm that is asked calls it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,32 +97,47 @@ pub struct Lost {
 
 impl Recalled {
     /// The text with that hash, as the sender's firm or the payee's keeps it, and what the payee's firm has added to that.
-    fn text_of(&self, hash: Hash, reference: Id) -> Option<(String, Option<Person>)> {
+    fn text_of(
+        &self,
+        hash: Hash,
+        reference: Id,
+        nonce: Option<Id>,
+    ) -> Option<(String, Option<Person>)> {
         let particulars = &self.particulars;
         let mut as_sent = particulars.clone();
         let added = as_sent.ivms101.as_mut()?.beneficiary.take();
         let added = added.and_then(|mut it| it.beneficiary_person.pop());
+        let offered = |nonce| Offered {
+            particulars,
+            reference,
+            nonce,
+        };
         let forms = [
-            (
-                Offered {
-                    particulars,
-                    reference,
-                }
-                .encode(),
-                None,
-            ),
+            (offered(nonce).encode(), None),
+            (offered(None).encode(), None),
             (particulars.encode(), None),
             (as_sent.encode(), added.filter(|it| it.check().is_ok())),
         ];
-        (forms.into_iter()).find(|(text, _)| details_hash(&self.salt, text) == hash)
+        (forms.into_iter()).find(|(text, _)| are_details_of(hash, &self.salt, text))
     }
 }
 
 impl Lost {
+    fn nonce(&self, keys: &Keys) -> Option<Id> {
+        let reference = read_id(&self.reference).filter(|_| self.is_credit == 1)?;
+        Some(keys.nonce_of_offer(reference))
+    }
+
     /// The row that was lost, if `recalled` gives it, and what the payee's firm added to it.
     /// `payees` are the ways in which this firm may have described its customer, in an answer that the sender never got.
-    fn restore(&self, recalled: &Recalled, payees: Vec<Person>) -> Option<(DetailsRow, String)> {
-        let text_of = |it: &Recalled| it.text_of(self.details, read_id(&self.reference)?);
+    fn restore(
+        &self,
+        keys: &Keys,
+        recalled: &Recalled,
+        payees: Vec<Person>,
+    ) -> Option<(DetailsRow, String)> {
+        let text_of =
+            |it: &Recalled| it.text_of(self.details, read_id(&self.reference)?, self.nonce(keys));
         let with_payee = |payee: Person| {
             let mut whole = recalled.clone();
             (whole.particulars.ivms101.as_mut()?.beneficiary).get_or_insert(payee.into());
@@ -124,7 +146,8 @@ impl Lost {
         let (text, added) =
             text_of(recalled).or_else(|| payees.into_iter().find_map(with_payee))?;
         let customer = Text::new(&*self.customer).ok()?;
-        let row = DetailsRow::new(&customer, recalled.salt, text, self.ledger);
+        let mut row = DetailsRow::new(&customer, recalled.salt, text, self.ledger);
+        row.id = self.details;
         Some((row, json!(added).to_string()))
     }
 }
@@ -292,12 +315,13 @@ impl Books {
                 }
                 None => Named::Received(reference.0),
             };
-            let details = lost.details;
+            let (details, nonce) = (lost.details, lost.nonce(self.keys()).map(|it| Nonce(it.0)));
             Some((
                 lost,
                 Sought {
                     remittance,
                     details,
+                    nonce,
                 },
             ))
         };
@@ -314,9 +338,13 @@ impl Books {
         let answers = HashMap::<_, _>::from_iter(answers.iter().map(|it| (it.0.details, &it.1)));
         for mut lost in session.take::<Lost>(RECALL, asked).await? {
             let answer = answers.get(&lost.details).and_then(|it| it.as_ref());
-            let mut restored = answer.and_then(|it| lost.restore(it, Vec::new()));
+            let mut restored = answer.and_then(|it| lost.restore(self.keys(), it, Vec::new()));
             if let (None, Some(recalled)) = (&restored, answer) {
-                restored = lost.restore(recalled, self.descriptions(&mut session, &lost).await?);
+                restored = lost.restore(
+                    self.keys(),
+                    recalled,
+                    self.descriptions(&mut session, &lost).await?,
+                );
             }
             if let Some((row, payee)) = restored {
                 payees.push((row.id, payee));
@@ -395,7 +423,7 @@ impl Books {
                 && (recalled.particulars.ivms101.as_ref())
                     .is_some_and(|it| it.beneficiary.is_none());
             if !is_unanswered {
-                recalled.text_of(sought.details, *reference)?;
+                recalled.text_of(sought.details, *reference, sought.nonce.map(|it| Id(it.0)))?;
             }
             Some(recalled)
         };
