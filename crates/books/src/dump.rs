@@ -4,7 +4,6 @@ use serde::Serialize;
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::Outcome;
 
-use crate::envelope::Contents;
 use crate::reader::{Appended, Extract, Fact};
 use crate::records::Record;
 
@@ -69,7 +68,7 @@ fn records_of<'a>(appended: &'a Appended, close_time_ms: u64) -> Vec<Logged<'a>>
         }
     };
     match &appended.contents {
-        Some((_, Contents { records, .. })) => {
+        Some((_, records)) => {
             Vec::from_iter((0..).zip(records).map(|(at, it)| logged(at, Some(it))))
         }
         None => vec![logged(0, None)],

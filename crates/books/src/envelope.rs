@@ -9,7 +9,6 @@ use borsh::BorshDeserialize;
 use trellis_ledger::accounts::{Act, Action, Append, Step};
 use trellis_ledger::{Domain, Hash, Malformed, Payment, PaymentBuilder, PublicKey, encode, merkle};
 
-use crate::anchor::Anchor;
 use crate::compact;
 use crate::keys::{AccountKeys, RecordsVersion, ViewKey};
 use crate::records::{Record, Route};
@@ -39,13 +38,6 @@ pub(crate) struct Envelope {
     version: RecordsVersion,
 }
 
-/// What an append hides.
-pub(crate) struct Contents {
-    /// `None` in version 1.
-    pub anchor: Option<Anchor>,
-    pub records: Vec<Record>,
-}
-
 impl Envelope {
     /// `expiry_ms` is that of the payment that carries the append.
     pub fn of(key: &ViewKey, account: &PublicKey, append: &Append, expiry_ms: u64) -> Envelope {
@@ -57,12 +49,12 @@ impl Envelope {
         }
     }
 
-    fn fill(&self, append: &mut Append, anchor: Anchor, records: &[Record]) {
+    fn fill(&self, append: &mut Append, records: &[Record]) {
         append.records_root = merkle::root(self.leaves(records));
         let plain = Payload {
             msg: &match self.version {
                 RecordsVersion::One => padded(records),
-                RecordsVersion::Two => compact::encode(anchor, records, &append.steps),
+                RecordsVersion::Two => compact::encode(records, &append.steps),
             },
             aad: &append.records_root.0,
         };
@@ -70,7 +62,7 @@ impl Envelope {
         append.records = encrypted.expect("an append is far below the cipher's limit");
     }
 
-    pub fn open(&self, append: &Append) -> Result<Contents, Unreadable> {
+    pub fn open(&self, append: &Append) -> Result<Vec<Record>, Unreadable> {
         let encrypted = Payload {
             msg: &append.records,
             aad: &append.records_root.0,
@@ -78,15 +70,14 @@ impl Envelope {
         let plain = self.cipher.decrypt(&Nonce::default(), encrypted);
         let plain = plain.map_err(|_| Unreadable::Ciphertext)?;
         let decoded = match self.version {
-            RecordsVersion::One => unpadded(&plain).map(|records| (None, records)),
-            RecordsVersion::Two => compact::decode(&plain, &append.steps)
-                .map(|(anchor, records)| (Some(anchor), records)),
+            RecordsVersion::One => unpadded(&plain),
+            RecordsVersion::Two => compact::decode(&plain, &append.steps),
         };
-        let decoded = decoded.filter(|(_, all)| all.iter().all(|it| it.since() <= self.version));
-        let (anchor, records) = decoded.ok_or(Unreadable::Encoding)?;
+        let decoded = decoded.filter(|all| all.iter().all(|it| it.since() <= self.version));
+        let records = decoded.ok_or(Unreadable::Encoding)?;
         let is_true = merkle::root(self.leaves(&records)) == append.records_root;
         is_true
-            .then_some(Contents { anchor, records })
+            .then_some(records)
             .ok_or(Unreadable::Root)
     }
 
@@ -179,16 +170,15 @@ pub(crate) fn draft_append(
     key: &ViewKey,
     account: PublicKey,
     mut append: Append,
-    anchor: Anchor,
     records: &[Record],
     expiry_ms: u64,
 ) -> PaymentBuilder {
-    Envelope::of(key, &account, &append, expiry_ms).fill(&mut append, anchor, records);
+    Envelope::of(key, &account, &append, expiry_ms).fill(&mut append, records);
     let act = Act::Append(append);
     Action { account, act }.draft(expiry_ms)
 }
 
-/// The same, signed by the account alone, and anchored to no page. It passes by every rule of a [`Writer`](crate::Writer).
+/// The same, signed by the account alone. It passes by every rule of a [`Writer`](crate::Writer).
 pub fn sign_append(
     keys: &AccountKeys,
     network: &Hash,
@@ -201,7 +191,6 @@ pub fn sign_append(
         &keys.view,
         account,
         append,
-        Anchor::default(),
         records,
         expiry_ms,
     )
@@ -224,7 +213,6 @@ mod tests {
         let envelope = Envelope::of(&keys.view, &keys.view.signer, &append, 0);
         envelope.fill(
             &mut append,
-            Anchor::default(),
             &[Record::Erasure {
                 customer: Text::suspense(),
             }],

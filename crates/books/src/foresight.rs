@@ -98,7 +98,7 @@ impl Foresight {
     }
 
     fn add_append(&mut self, appended: &Appended) {
-        for record in appended.contents.iter().flat_map(|(_, it)| &it.records) {
+        for record in appended.contents.iter().flat_map(|(_, it)| it) {
             match record {
                 Record::Deal(deal) => {
                     self.add_deal(deal);

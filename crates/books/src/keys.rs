@@ -11,8 +11,14 @@ use trellis_ledger::{Domain, Hash, PublicKey, SecretKey};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RecordsVersion {
     One = 1,
-    /// Its appends are compact, have an [`Anchor`](crate::Anchor), and can refuse an order in one ledger.
+    /// Its appends are compact, and can refuse an order in one ledger.
     Two = 2,
+}
+
+impl RecordsVersion {
+    /// Oldest first.
+    pub const ALL: [RecordsVersion; 2] = [RecordsVersion::One, RecordsVersion::Two];
+    pub const NEWEST: RecordsVersion = RecordsVersion::Two;
 }
 
 const FROM_SEED: Domain = Domain::new("trellis/books-from-seed");

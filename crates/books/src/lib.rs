@@ -15,14 +15,13 @@
 //! | [`records`] | What a firm decides. Their bytes are on the ledger for good |
 //! | [`rows`] | What the books hold |
 //! | `keys`, `envelope`, `receipt` | The keys from a seed, the encryption of an append's records, and the proof of one record |
-//! | `compact`, `anchor`, `bindings` | How version 2 lays out an append, the page that it names, and the one reference of its remittances |
+//! | `compact`, `bindings` | How version 2 lays out an append, and the one reference of its remittances |
 //! | `books`, `table`, `encoded` | The books in memory: all of them, or the rows that a database has given so far, and the same as bytes |
 //! | `reader`, `dump` | The part of a ledger that concerns one firm, and the same for checkers |
 //! | `foresight` | The rows that requests and ledgers will need |
 //! | `posting` | What each record and each effect of a ledger does to the books |
 //! | `deciding` | What a request may become, beside the appends that are in flight |
 
-mod anchor;
 mod bindings;
 mod books;
 mod compact;
@@ -41,7 +40,6 @@ mod table;
 mod values;
 mod view;
 
-pub use anchor::Anchor;
 pub use bindings::{BindingPath, Bindings};
 pub use books::{Books, RowsNeeded, Tables};
 pub use deciding::{

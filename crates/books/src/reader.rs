@@ -10,7 +10,7 @@ use hashbrown::HashMap;
 use trellis_ledger::accounts::{Act, Append, Effect, Outcome, Step, Terms};
 use trellis_ledger::{AssetId, Freeze, Hash, Header, Ledger, PaymentView, PublicKey};
 
-use crate::envelope::{Contents, Envelope};
+use crate::envelope::Envelope;
 use crate::keys::ViewKey;
 use crate::records::{Carried, Record, Route};
 use crate::rows::{Address, Head};
@@ -72,7 +72,7 @@ pub(crate) struct Appended {
     /// When the first step that authorizes each transfer expires.
     pub authorized: HashMap<Hash, u64>,
     /// With the signing key whose seed opened them.
-    pub contents: Option<(PublicKey, Contents)>,
+    pub contents: Option<(PublicKey, Vec<Record>)>,
 }
 
 impl Reader {
@@ -216,7 +216,7 @@ impl Reader {
             let contents = Envelope::of(key, &self.account, &append, expiry_ms).open(&append);
             Some((key.signer, contents.ok()?))
         });
-        for record in contents.iter().flat_map(|(_, it)| &it.records) {
+        for record in contents.iter().flat_map(|(_, it)| it) {
             self.watch_new_addresses(record);
         }
         let mut initiated = vec![None; append.steps.len()];
@@ -263,7 +263,7 @@ impl Extract<'_> {
             _ => None,
         });
         let mut hashes = Vec::new();
-        for record in appended.flat_map(|(_, it)| &it.records) {
+        for record in appended.flat_map(|(_, it)| it) {
             match record {
                 Record::Customer(profile) => hashes.extend(profile.details),
                 Record::Base(chunk) => {

@@ -51,7 +51,7 @@ impl RecordProof {
             .zip(payment.append())
             .ok_or(BookReceiptError::NoAppend)?;
         let envelope = Envelope::of(key, &account, &append, payment.expiry_ms());
-        let records = envelope.open(&append)?.records;
+        let records = envelope.open(&append)?;
         let bytes = records.get(index as usize).map(encode);
         let bytes = bytes.ok_or(BookReceiptError::NotInAppend)?;
         Ok(RecordProof {

@@ -1,7 +1,7 @@
 //! How version 2 lays out an append's records. They decode to what was encoded, so posting and receipts know nothing of this.
 //!
 //! ```text
-//! the anchor's height and page | the time of its deals | the count | the records | zeros
+//! the time of its deals | the count | the records | zeros
 //! ```
 //! A record's first byte says what follows:
 //!
@@ -25,21 +25,18 @@ mod texts;
 use trellis_ledger::accounts::Step;
 
 use self::fields::{Decoder, Encoder, Placed};
-use crate::anchor::Anchor;
 use crate::records::Record;
 
 const DEAL: u8 = 0x80;
 const REFUSAL: u8 = 0xc0;
 const SHORTFALL: u8 = 0xc1;
 
-/// The most that an append takes beside its records: the anchor, three numbers, and the padding.
-pub(crate) const MOST_FIXED_BYTES: usize = 16 + 3 * 10 + fields::ORDER_TEXT_BYTES;
+/// The most that an append takes beside its records: two numbers, and the padding.
+pub(crate) const MOST_FIXED_BYTES: usize = 2 * 10 + fields::ORDER_TEXT_BYTES;
 
 /// `steps` are those of the same append.
-pub(crate) fn encode(anchor: Anchor, records: &[Record], steps: &[Step]) -> Vec<u8> {
+pub(crate) fn encode(records: &[Record], steps: &[Step]) -> Vec<u8> {
     let mut out = Encoder::new(records.iter().find_map(decided_ms).unwrap_or(0));
-    out.varint(anchor.height);
-    out.plain(&anchor.page);
     out.varint(out.decided_ms);
     out.varint(records.len() as u64);
     let mut steps = of_deals(steps).peekable();
@@ -52,13 +49,12 @@ pub(crate) fn encode(anchor: Anchor, records: &[Record], steps: &[Step]) -> Vec<
 }
 
 /// `None` unless the bytes are all of an append's.
-pub(crate) fn decode(bytes: &[u8], steps: &[Step]) -> Option<(Anchor, Vec<Record>)> {
+pub(crate) fn decode(bytes: &[u8], steps: &[Step]) -> Option<Vec<Record>> {
     let (mut input, mut steps) = (Decoder::new(bytes), of_deals(steps));
-    let (height, page) = (input.varint()?, input.plain()?);
     input.decided_ms = input.varint()?;
     let records = (0..input.varint()?).map(|_| input.record(&mut steps));
     let records = records.collect::<Option<_>>()?;
-    (input.rest.iter().all(|byte| *byte == 0)).then_some((Anchor { height, page }, records))
+    (input.rest.iter().all(|byte| *byte == 0)).then_some(records)
 }
 
 /// The most that a record takes in any append, if it is a deal of that append's time and `step` is its own.

@@ -170,7 +170,7 @@ fn append(items: Vec<Item>) -> (Vec<Record>, Vec<Step>, usize) {
 fn length(deals: impl IntoIterator<Item = (Deal, Option<Step>)>) -> usize {
     let items = (deals.into_iter()).map(|(deal, step)| (Record::Deal(deal.into()), step));
     let (records, steps, _) = append(items.collect());
-    encode(Anchor::default(), &records, &steps).len()
+    encode(&records, &steps).len()
 }
 
 /// A text of up to that many bytes, in any form.
@@ -181,20 +181,20 @@ fn text_within(bytes: usize) -> impl Strategy<Value = Text> {
 
 proptest! {
     #[test]
-    fn records_decode_to_themselves_and_take_no_more_than_was_counted(items in items(), height: u64, page: [u8; 16]) {
-        let (anchor, (records, steps, most)) = (Anchor { height, page }, append(items));
-        let bytes = encode(anchor, &records, &steps);
+    fn records_decode_to_themselves_and_take_no_more_than_was_counted(items in items()) {
+        let (records, steps, most) = append(items);
+        let bytes = encode(&records, &steps);
         prop_assert!(bytes.len() <= most);
-        prop_assert_eq!(decode(&bytes, &steps), Some((anchor, records)));
+        prop_assert_eq!(decode(&bytes, &steps), Some(records));
     }
 
     #[test]
     fn so_do_those_that_no_writer_would_make(items in items(), steps in vec(step(), 0..6), late in 0..8usize) {
-        let (anchor, (mut records, ..)) = (Anchor::default(), append(items));
+        let (mut records, ..) = append(items);
         if let Some(Record::Deal(deal)) = records.get_mut(late) {
             deal.decided_ms += 1;
         }
-        prop_assert_eq!(decode(&encode(anchor, &records, &steps), &steps), Some((anchor, records)));
+        prop_assert_eq!(decode(&encode(&records, &steps), &steps), Some(records));
     }
 
     #[test]
@@ -202,12 +202,12 @@ proptest! {
         items in items(), damage in vec(any::<(prop::sample::Index, u8)>(), 1..4), noise in vec(any::<u8>(), 0..400),
     ) {
         let (records, steps, _) = append(items);
-        let mut damaged = encode(Anchor::default(), &records, &steps);
+        let mut damaged = encode(&records, &steps);
         damage.iter().for_each(|(at, byte)| *at.get_mut(&mut damaged) = *byte);
-        let one_record = [&[0; 18][..], &[1], &noise].concat();
+        let one_record = [&[0][..], &[1], &noise].concat();
         for bytes in [&damaged[..damage[0].0.index(damaged.len())], &damaged, &noise, &one_record] {
-            if let Some((anchor, records)) = decode(bytes, &steps) {
-                prop_assert_eq!(decode(&encode(anchor, &records, &steps), &steps), Some((anchor, records)));
+            if let Some(records) = decode(bytes, &steps) {
+                prop_assert_eq!(decode(&encode(&records, &steps), &steps), Some(records));
             }
         }
     }
@@ -250,9 +250,9 @@ proptest! {
 fn the_bytes_that_later_kinds_will_begin_with_are_refused() {
     for head in (0xa0..REFUSAL).chain(SHORTFALL + 1..=u8::MAX) {
         assert_eq!(
-            decode(&[&[0; 18][..], &[1, head], &[0; 64]].concat(), &[]),
+            decode(&[&[0][..], &[1, head], &[0; 64]].concat(), &[]),
             None
         );
     }
-    assert!(decode(&[&[0; 18][..], &[1, DEAL]].concat(), &[]).is_some());
+    assert!(decode(&[&[0][..], &[1, DEAL]].concat(), &[]).is_some());
 }

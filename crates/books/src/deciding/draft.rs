@@ -14,7 +14,6 @@ use super::refusals::Refusals;
 use super::request::Decision;
 use super::reserved::{Ahead, Budget, Reserving, Subject};
 use super::uncredited::Uncredited;
-use crate::anchor::Anchor;
 use crate::bindings::Bindings;
 use crate::books::{Books, RowsNeeded};
 use crate::envelope::{draft_append, most_bytes, most_fixed_bytes};
@@ -189,12 +188,15 @@ impl<'a> Draft<'a> {
     pub fn push(
         &mut self,
         Item {
-            record,
+            mut record,
             step,
             subjects,
         }: Item,
     ) -> Decided {
         self.grounds?;
+        if self.version >= RecordsVersion::Two {
+            record.shorten_request();
+        }
         subjects.iter().try_for_each(|it| self.await_changes(it))?;
         let placed = step.as_ref().map(|it| (self.next_step(), it));
         let bytes =
@@ -294,7 +296,6 @@ impl<'a> Draft<'a> {
         self,
         keys: &AccountKeys,
         names: BTreeSet<ShortId>,
-        anchor: Anchor,
     ) -> Result<Option<Flight>, RowsNeeded> {
         self.books.check_loaded()?;
         let (head, mut append) = (&self.books.head, self.append);
@@ -313,7 +314,6 @@ impl<'a> Draft<'a> {
             &keys.view,
             head.address,
             append.clone(),
-            anchor,
             &self.records,
             self.last_ms,
         );

@@ -30,7 +30,7 @@ impl Flight {
         let payment = self.payment.view();
         let (account, append) = payment.account().zip(payment.append())?;
         let envelope = Envelope::of(key, &account, &append, payment.expiry_ms());
-        Some(envelope.open(&append).ok()?.records)
+        envelope.open(&append).ok()
     }
 
     /// Those that it initiates or authorizes.

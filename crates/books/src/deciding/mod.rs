@@ -48,7 +48,6 @@ pub use self::request::{Change, Decision, Freezing, PayoutPlacement, Placement, 
 use self::reserved::Ahead;
 pub use self::shares::OPEN_PER_PARTNER;
 pub use self::uncredited::Uncredited;
-use crate::anchor::Anchor;
 use crate::bindings::Bindings;
 use crate::books::{Books, RowsNeeded};
 use crate::keys::{AccountKeys, RecordsVersion};
@@ -69,16 +68,14 @@ pub struct Writer {
     pub least_amounts: Vec<u64>,
     /// The assets that an issuer can freeze.
     pub freezable: Vec<AssetId>,
-    /// Whether debits in those assets go under a guard against freezes, and so take one ledger in place of two. It is off by
-    /// default since it needs version 2 of the records and protocol 4. Turn it on once the books have a ledger of that protocol,
-    /// and call [`Writer::note_freezes`]. See `journal/guard-against-freezes.md`.
+    /// Whether debits in those assets go under a guard against freezes, and so take one ledger in place of two. It needs version 2 of
+    /// the records, and a ledger of protocol 4 in the books. Call [`Writer::note_freezes`] too. See `journal/guard-against-freezes.md`.
     pub uses_guards: bool,
     /// Random bytes that no other process has.
     pub entropy: Hash,
     /// The machine's time, which only says how long the network has rested since the last posted ledger.
     pub clock_ms: u64,
     pub uncredited: Arc<Uncredited>,
-    anchor: Anchor,
     freezes: Freezes,
     flights: Vec<Flight>,
     /// The last that were released, of which some may yet be accepted.
@@ -117,17 +114,11 @@ impl Writer {
             clock_ms: 0,
             uncredited: Arc::default(),
             uses_guards: false,
-            anchor: Anchor::default(),
             freezes: Freezes::default(),
             flights: Vec::new(),
             released: VecDeque::new(),
             ahead: Ahead::default(),
         }
-    }
-
-    /// Sets what its later appends carry. Those of version 1 have no place for it.
-    pub fn anchor(&mut self, anchor: Anchor) {
-        self.anchor = anchor;
     }
 
     /// Decides `requests` from one read of the books. That read is the append's basis, and it names just the appends
@@ -170,7 +161,7 @@ impl Writer {
         self.open_orders = draft.open_orders.clone();
         let (blocked, bindings) = (draft.blocked(), draft.bind());
         let refusals = std::mem::take(&mut draft.refusals);
-        let flight = draft.sign(keys, names, self.anchor)?;
+        let flight = draft.sign(keys, names)?;
         if let Some(flight) = &flight {
             self.adopt(flight.clone());
             self.blocks.note_carrier(flight.id, &blocked);

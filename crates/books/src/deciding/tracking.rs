@@ -57,7 +57,6 @@ impl Writer {
             &keys.view,
             head.address,
             append,
-            self.anchor,
             &[],
             expiry_ms,
         );

@@ -21,7 +21,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::accounts::{Basis, Outcome, Terms};
 use trellis_ledger::{AssetId, Hash, PublicKey};
 
-use crate::anchor::Anchor;
 use crate::books::{Books, RowsNeeded, Tables};
 use crate::foresight::foresee_ledgers;
 use crate::reader::{Appended, Extract, Fact};
@@ -42,9 +41,6 @@ pub struct Posted {
     pub erased: Vec<(Text, u64)>,
     /// The account's appends that these ledgers accepted.
     pub appends: Vec<Hash>,
-    /// Those of the accepted appends that have one, in the ledgers' order. Appends are accepted in any order, so the last need
-    /// not be the highest.
-    pub anchors: Vec<Anchor>,
     /// Each asset in which a ledger has frozen anyone at all, with its close time. See [`Writer::note_freezes`](crate::Writer::note_freezes).
     pub freezes: Vec<(AssetId, u64)>,
 }
@@ -59,7 +55,6 @@ impl Posted {
             days,
             erased,
             appends,
-            anchors,
             freezes,
         } = later;
         self.entries.extend(entries);
@@ -70,7 +65,6 @@ impl Posted {
         }
         self.erased.extend(erased);
         self.appends.extend(appends);
-        self.anchors.extend(anchors);
         self.freezes.extend(freezes);
     }
 }
@@ -288,8 +282,7 @@ impl Posting<'_> {
         account.accept(&appended.id, &appended.append.names);
         let contents = appended.contents.as_ref();
         let contents = contents.and_then(|(key, it)| (*key == account.key).then_some(it));
-        (self.posted.anchors).extend(contents.and_then(|it| it.anchor));
-        match (self.head.stage, contents.map(|it| &it.records)) {
+        match (self.head.stage, contents) {
             (Stage::Seeking | Stage::Loading { .. }, Some(records)) => {
                 return self.look_for_base(records);
             }

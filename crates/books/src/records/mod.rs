@@ -66,6 +66,18 @@ pub enum Record {
 }
 
 impl Record {
+    /// Only in the kinds that are compact. Others' hashes also give the salts of their details, and so stay whole.
+    pub(crate) fn shorten_request(&mut self) {
+        let key = match self {
+            Record::Deal(deal) => deal.order.as_mut().map(|it| &mut it.key),
+            Record::Refusal(it) | Record::Shortfall(it) => Some(&mut it.key),
+            _ => None,
+        };
+        if let Some(key) = key {
+            key.request = shortened(key.request);
+        }
+    }
+
     /// The first version that has it, and all that is in it. An append of an earlier one that holds it is unreadable, as it is
     /// to the programs of that time.
     pub(crate) fn since(&self) -> RecordsVersion {

@@ -20,10 +20,6 @@ fn one_has_room_for_twice_as_many_payments_and_is_never_too_large() {
     let mut it = Scene::new();
     let requests = (0..1_000).map(|key| payment(&uuid(key), "ann", "bob", usd(0)));
     let Gateway { writer, books, .. } = it.at(NORTH);
-    writer.anchor(Anchor {
-        height: u64::MAX,
-        page: [1; 16],
-    });
     let written = writer.decide(books, &asked(&Vec::from_iter(requests)));
     let Written { fitted, flight, .. } = written.unwrap();
     let append = flight.unwrap().payment;

@@ -623,7 +623,6 @@ impl Gateway {
         self.history.events.extend(posted.events);
         self.history.alarms.extend(posted.alarms);
         self.history.erased.extend(posted.erased);
-        self.history.anchors.extend(posted.anchors);
         Ok(())
     }
 

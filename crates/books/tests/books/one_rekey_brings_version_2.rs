@@ -9,25 +9,16 @@ use trellis_ledger::Hash;
 use crate::network::*;
 use crate::scene::*;
 
-fn anchor(height: u8) -> Anchor {
-    Anchor {
-        height: height.into(),
-        page: [height; 16],
-    }
-}
-
 #[test]
-fn each_append_after_it_names_the_newest_page() {
+fn only_appends_after_it_have_short_hashes_of_requests() {
     let mut it = Scene::new();
-    it.at(NORTH).writer.anchor(anchor(1));
     it.record(NORTH, payment("before", "ann", "bob", usd(1)));
     it.accept(&[it.net.upgrading(NORTH)]);
     it.record(NORTH, payment("after", "ann", "bob", usd(1)));
-    let Gateway { writer, books, .. } = it.at(NORTH);
-    writer.anchor(anchor(2));
-    let empty = writer.wake_network(&books.head).unwrap();
-    it.accept(&[empty.payment]);
-    assert_eq!(it.at(NORTH).history.anchors, [anchor(1), anchor(2)]);
+    let whole = order("any", "ann", Destination::Customer(text("bob")), usd(1)).key.request;
+    let answers = &mut it.at(NORTH).books.tables.answers;
+    let recorded = ["before", "after"].map(|key| answers.get(&id(key)).unwrap().answer.key().unwrap().request);
+    assert_eq!(recorded, [whole, shortened(whole)]);
     assert_eq!(it.amounts(NORTH, USD), [98, 2, 0]);
 }
 

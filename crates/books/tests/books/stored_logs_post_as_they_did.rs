@@ -54,10 +54,8 @@ impl Log {
                 days,
                 erased,
                 appends,
-                anchors,
                 freezes: _,
             } = post(&mut gateway.books, &run).unwrap().unwrap();
-            assert_eq!(anchors, []);
             gateway.books.commit();
             let history = format!("{entries:?} {days:?}");
             let added = encode(&(history, events, alarms, erased, appends));
