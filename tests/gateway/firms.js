@@ -12,6 +12,7 @@ import { Webhook } from "standardwebhooks";
 import { TRELLIS } from "../devnet.js";
 import { listenApart } from "./listener.js";
 import { Process, eventually, trellis } from "./processes.js";
+import { asOfVersion1 } from "./seeds.js";
 
 export const SCOPES = ["read", "customers", "pay", "desk", "office", "review", "issuer", "metrics", "erase", "treasury"];
 // A node closes a connection that has been idle for 10 s, and a request that is sent just then is lost.
@@ -86,13 +87,13 @@ export class Firm {
   #seed = 0;
 
   /** Options: `gateways` (how many share the database), `nodes` (URLs), `remittances` and `compliance` (more lines of TOML), `screens`,
-   * `webhook` (another receiver), `batchSize`, `certifiedBy` (a firm), `seedOf` (another `Firm`) and `folder`. */
+   * `webhook` (another receiver), `batchSize`, `certifiedBy` (a firm), `seedOf` (another `Firm`), `folder`, `recordsVersion` and `program`. */
   constructor(site, network, name, database, options = {}) {
     const folder = options.folder ?? name;
     Object.assign(this, { site, network, name, database, options, dir: join(site.folder, folder) });
     this.gateways = Array.from({ length: options.gateways ?? 1 }, (_, place) => {
       const [port, config] = [site.ports(2), join(this.dir, place ? `gateway-${place}.toml` : "gateway.toml")];
-      const gateway = new Process(site, `${folder}-gateway-${place}`, TRELLIS, ["gateway", "--stop-with-stdin", config], { detached: true });
+      const gateway = new Process(site, `${folder}-gateway-${place}`, options.program ?? TRELLIS, ["gateway", "--stop-with-stdin", config], { detached: true });
       return Object.assign(gateway, { config, port, url: `http://127.0.0.1:${port}`, partnerUrl: `http://127.0.0.1:${port + 1}` });
     });
     this.config = this.gateways[0].config;
@@ -112,6 +113,7 @@ export class Firm {
     const whose = ["--network", network.hash, "--firm", name];
     const printed = await trellis("gateway", "init", this.dir, ...whose, ...nodes, "--database", this.database.location, "--listen", `127.0.0.1:${first.port}`);
     this.gatewayKey = options.seedOf?.gatewayKey ?? printed.match(/--gateway-key (\w+)/)[1];
+    if (options.recordsVersion === 1) this.gatewayKey = asOfVersion1(this.gatewayKey, this.dir);
     if (options.seedOf) await writeFile(join(this.dir, "seed.key"), await readFile(join(options.seedOf.dir, "seed.key")));
     const { account } = await this.certify(this.gatewayKey);
     // Such a firm has an account like any other, but shows its partners a false certificate.

@@ -1,6 +1,6 @@
 // The keys that follow from a gateway's seed, each as its secret in hex.
 
-import { createHash, createHmac } from "node:crypto";
+import { createHash, createHmac, createPrivateKey, createPublicKey } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 
@@ -25,8 +25,15 @@ export function secretAt(folder, ...path) {
   return key.toString("hex", 0, 32);
 }
 
-/** It signs the account's appends. */
-export function accountSecret(folder) {
-  const subject = Buffer.concat([seedIn(folder), Buffer.from("\x07\0\0\0signing\x01\0")]);
-  return Buffer.from(blake3(subject, { key: Buffer.from("trellis/books-from-seed".padEnd(32, "\0")) })).toString("hex");
+const hashOf = (domain, ...parts) => Buffer.from(blake3(Buffer.concat(parts), { key: Buffer.from(`trellis/${domain}`.padEnd(32, "\0")) }));
+
+/** It signs the account's appends, in that version of the records. */
+export const accountSecret = (folder, version = 2) => hashOf("books-from-seed", seedIn(folder), Buffer.from("\x07\0\0\0signing"), Buffer.from([version, 0])).toString("hex");
+
+/** The word after `--gateway-key` that a release with only version 1 of the records printed in the place of this one. */
+export function asOfVersion1(word, folder) {
+  const secret = createPrivateKey({ key: Buffer.from(`302e020100300506032b657004220420${accountSecret(folder, 1)}`, "hex"), format: "der", type: "pkcs8" });
+  const key = createPublicKey(secret).export({ format: "der", type: "spki" }).subarray(-32);
+  // The gateway's key, the beginning and 12 bytes of the tag stay. Then come the rest of the tag, the serial and the account's key.
+  return word.slice(0, 2 * 45) + Buffer.concat([hashOf("account-tag", key).subarray(12), Buffer.alloc(4), key]).toString("hex");
 }

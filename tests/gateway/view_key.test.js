@@ -32,7 +32,7 @@ after(() => site?.close());
 
 test("the log has each decision and each transfer's result, and no personal detail", async () => {
   const lines = await records(north.config, "--until", String(sent.ledger));
-  const keys = lines.flatMap(({ record }) => (record?.deal?.order ?? record?.refusal)?.key.text ?? []);
+  const keys = lines.flatMap(({ record }) => (record?.deal?.order ?? record?.shortfall)?.key.text ?? []);
   assert.deepEqual(keys, ["within", "too-much", "abroad"]);
   assert.deepEqual(lines.filter(({ outcome }) => outcome).map(({ ledger, transfer, outcome }) => [ledger, transfer, outcome]), [[sent.ledger, sent.ledger_payment, "settled"]]);
   assert.doesNotMatch(JSON.stringify(lines), /Ames|2025550101/);
@@ -95,7 +95,7 @@ test("the file is its owner's alone, is never overwritten, and counts for one ne
   assert.equal((await stat(file)).mode & 0o777, 0o600);
   await failsWith(trellis("gateway", "view-key", north.config, "--out", north.config), /exists/);
   const [view, other] = [JSON.parse(await readFile(file, "utf8")), join(site.folder, "other.view.json")];
-  assert.deepEqual([Object.keys(view), view.view_keys.map(Object.keys)], [["network", "account", "view_keys"], [["signer", "secret"]]]);
+  assert.deepEqual([Object.keys(view), view.view_keys.map(Object.keys)], [["network", "account", "view_keys"], [["signer", "secret_2"]]]);
   await writeFile(other, JSON.stringify({ ...view, network: "00".repeat(32) }));
   await failsWith(audit(other), /another network/);
   await failsWith(records("--view-key", other, "--node", node), /another network/);

@@ -12,7 +12,7 @@ use crate::reader::Reader;
 pub struct AccountView {
     pub network: Hash,
     pub account: PublicKey,
-    /// One for each seed.
+    /// One for each seed and version of the records.
     pub view_keys: Vec<ViewKey>,
 }
 

@@ -90,7 +90,7 @@ enum Command {
     Audit { config: PathBuf },
     /// Add a customer's signature to a motion that makes its address an asset's issuer
     SignMotion(motion::Args),
-    /// Move the account and all customers to the next seed, which must be beside `seed_file` at every gateway. No gateway need stop
+    /// Move the account and all customers to the next seed, which must be beside `seed_file` at every gateway. With no new seed, move an account to the newest version of the records. No gateway need stop
     Rotate { config: PathBuf },
     /// Post the books again after a restart of the network has given up ledgers, and list what is lost. Stop the gateways first
     Rebuild { config: PathBuf },
@@ -195,10 +195,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
         })?,
         Some(Command::Rotate { config }) => {
             let seed = as_operator(&config, async |it| Ok(it.rotate().await?))?;
-            println!(
-                "The account has the key of seed {seed}, and every customer has its address under that seed.
+            match seed {
+                0 => println!("The account has the newest version of the records. Give each supervisor a new view key."),
+                _ => println!(
+                    "The account has the key of seed {seed}, and every customer has its address under that seed.
 Restart each gateway with the new certificate, so that it deals with partners under that seed too."
-            );
+                ),
+            }
         }
         Some(Command::WindUp(args)) => {
             return as_operator(&args.config, async |it| wind_up::run(it, &args).await);

@@ -5,9 +5,9 @@
 
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Digest, Sha256, Sha512};
-use trellis_books::{AccountKeys, Id};
+use trellis_books::{AccountKeys, Id, RecordsVersion};
 use trellis_ledger::accounts::AccountOrigin;
-use trellis_ledger::{Domain, Hash, SecretKey};
+use trellis_ledger::{Domain, Hash, PublicKey, SecretKey};
 
 /// "TRL" in ASCII: the first step of every path.
 const PURPOSE: u32 = 0x0054_524c;
@@ -46,26 +46,16 @@ impl ExtendedKey {
     }
 }
 
-/// The two forms that the tag of a gateway's account can have.
-#[derive(Clone, Copy)]
-pub struct TagForms {
-    pub plain: Hash,
-    /// It names the seed's key, so that no other can open the account.
-    pub naming: Hash,
-}
-
-impl TagForms {
-    /// In the order in which they count. The sponsor of an account with the plain form can work out the other.
-    pub fn both(self) -> [Hash; 2] {
-        [self.plain, self.naming]
-    }
-}
+/// The forms that the tag of a gateway's account can have, in the order in which they count. First comes the plain one, from which
+/// its sponsor can work out the others. Each of those names the seed's key of one version, so that no other can open the account.
+pub type TagForms = [Hash; 3];
 
 pub struct Keys {
     customers: ExtendedKey,
     identity: SecretKey,
     tag_secret: [u8; 32],
-    account: AccountKeys,
+    /// One for each version of the records, oldest first.
+    accounts: [AccountKeys; 2],
     account_tag: Hash,
 }
 
@@ -76,21 +66,31 @@ impl Keys {
             customers: root.derive(&[CUSTOMERS]),
             identity: SecretKey::from_seed(root.derive(&[IDENTITY]).secret),
             tag_secret: root.derive(&[TAGS]).secret,
-            account: AccountKeys::from_seed(seed),
+            accounts: RecordsVersion::ALL.map(|it| AccountKeys::of_version(seed, it)),
             account_tag: AccountKeys::tag(seed),
         }
     }
 
+    /// Those of the newest version.
     pub fn account(&self) -> &AccountKeys {
-        &self.account
+        let [.., newest] = &self.accounts;
+        newest
+    }
+
+    pub fn accounts(&self) -> &[AccountKeys] {
+        &self.accounts
+    }
+
+    /// Whether `key` is this seed's for the account, in any version.
+    pub fn gives(&self, key: &PublicKey) -> bool {
+        self.accounts.iter().any(|it| it.view.signer == *key)
     }
 
     /// Only the first seed's counts.
     pub(crate) fn account_tag(&self) -> TagForms {
-        TagForms {
-            plain: self.account_tag,
-            naming: AccountOrigin::tag_for(&self.account_tag, &self.account.view.signer),
-        }
+        let naming = |it: &AccountKeys| AccountOrigin::tag_for(&self.account_tag, &it.view.signer);
+        let [one, two] = self.accounts.each_ref().map(naming);
+        [self.account_tag, one, two]
     }
 
     /// Four more steps, each 31 bits of the SHA-256 of the id.

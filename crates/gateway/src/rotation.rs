@@ -1,5 +1,5 @@
 //! A change of seed. The account's key is replaced first, which announces the seed to every copy of the books. Then each
-//! customer gets its address under that seed.
+//! customer gets its address under that seed. A move to the newest version of the records is only the first of those steps.
 
 use std::convert::Infallible;
 use std::ops::Range;
@@ -53,10 +53,13 @@ impl Rotation {
     async fn follow_seeds(&self) -> Infallible {
         let (mut postings, mut moved) = (self.books.postings(), (0, 0));
         let _ = postings.wait_for(|head| self.books.is_recent(head)).await;
-        while (self.books.seed_in_force()).is_ok_and(|it| it < self.books.seeds().newest())
+        while self.has_an_older_key()
             && let Err(error) = self.replace_key().await
         {
-            tracing::warn!(%error, "cannot move to the newest seed");
+            match self.books.seed_in_force() == Ok(self.books.seeds().newest()) {
+                true => tracing::warn!(%error, "the account still has version 1 of the records, which is slower"),
+                false => tracing::warn!(%error, "cannot move to the newest seed"),
+            }
             if !error.may_retry() {
                 break;
             }
@@ -74,7 +77,7 @@ impl Rotation {
     /// Returns the seed's number once every customer has its new address.
     pub async fn rotate(&self) -> Result<u32, SetupError> {
         let (seeds, seed) = (self.books.seeds(), self.books.seeds().newest());
-        if seed == 0 {
+        if seed == 0 && !self.has_an_older_key() {
             return Err(SetupError::file(
                 &seeds.next_file(),
                 "there is no such file; put the new seed there",
@@ -82,12 +85,21 @@ impl Rotation {
         }
         self.replace_key().await?;
         let mut postings = self.books.postings();
-        while self.books.seed_in_force().is_ok_and(|it| it < seed) {
+        while self.has_an_older_key() {
             let _ = postings.changed().await;
         }
-        // A gateway whose files were misnamed may have recorded too high a number.
-        self.move_customers(seed, u32::MAX, 0).await;
+        if seed > 0 {
+            // A gateway whose files were misnamed may have recorded too high a number.
+            self.move_customers(seed, u32::MAX, 0).await;
+        }
         Ok(seed)
+    }
+
+    /// One of an earlier seed, or of an earlier version of the records.
+    fn has_an_older_key(&self) -> bool {
+        let seeds = self.books.seeds();
+        let key = (self.books.postings().borrow().account.as_ref()).map(|it| it.key);
+        key.is_some_and(|it| seeds.number_of(&it).is_some() && it != seeds.last().account().view.signer)
     }
 
     async fn replace_key(&self) -> Result<(), SetupError> {

@@ -7,14 +7,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use trellis_books::AccountKeys;
 use trellis_books::rows::Address;
+use trellis_books::{AccountKeys, RecordsVersion, ViewKey};
 use trellis_keys::key_file::{self, KeyFileError};
 use trellis_ledger::{Hash, PublicKey, SecretKey};
 
 use crate::config::modified_ms;
 use crate::error::SetupError;
-use crate::keys::{Keys, TagForms};
+use crate::keys::Keys;
 
 /// Those whose files this process has read. The account may not have moved to the last of them yet.
 pub struct Seeds {
@@ -55,7 +55,7 @@ impl Seeds {
     pub async fn read_until(&self, key: &PublicKey) -> Result<(), SetupError> {
         let next = self.newest() + 1;
         let later = self.read_later(next).await?;
-        let Some(place) = later.iter().position(|it| it.account().view.signer == *key) else {
+        let Some(place) = later.iter().position(|it| it.gives(key)) else {
             let why = "it is not the seed that the account has moved to; replace it";
             return (later.is_empty().then_some(()))
                 .ok_or_else(|| SetupError::file(&self.file(next), why));
@@ -131,20 +131,33 @@ impl Seeds {
         self.known.read().clone()
     }
 
+    /// Of each seed, in each version of the records.
     pub fn account_keys(&self) -> Vec<AccountKeys> {
-        Vec::from_iter(self.known.read().iter().map(|it| it.account().clone()))
+        Vec::from_iter(self.known.read().iter().flat_map(|it| it.accounts().to_vec()))
+    }
+
+    pub fn signing_key(&self, key: &PublicKey) -> Result<SecretKey, SetupError> {
+        let found = (self.account_keys().into_iter()).find(|it| it.view.signer == *key);
+        Ok(found.ok_or_else(|| self.missing())?.signing)
+    }
+
+    /// Those that the account with this tag can have had, or may move to.
+    pub fn view_keys(&self, tag: Hash) -> Vec<ViewKey> {
+        let [.., of_the_newest] = self.first().account_tag();
+        let all = self.account_keys().into_iter().map(|it| it.view);
+        Vec::from_iter(all.filter(|it| tag != of_the_newest || it.version() == RecordsVersion::NEWEST))
     }
 
     /// The tag for an account that the last seed is to open. The first seed alone must be enough to find it again.
     pub fn opening_tag(&self) -> Hash {
-        let TagForms { plain, naming } = self.first().account_tag();
+        let [plain, .., naming] = self.first().account_tag();
         if self.newest() == 0 { naming } else { plain }
     }
 
     /// That of the seed with this key for the account.
     pub fn number_of(&self, key: &PublicKey) -> Option<u32> {
         let known = self.known.read();
-        let found = known.iter().position(|it| it.account().view.signer == *key);
+        let found = known.iter().position(|it| it.gives(key));
         found.map(|it| it as u32)
     }
 

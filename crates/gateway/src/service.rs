@@ -146,10 +146,11 @@ pub async fn view_account(config: &Config) -> Result<(AccountView, Vec<Client>),
         .await?;
     let found = survey.account(config.sponsor(), seeds.first().account_tag());
     let why = "the nodes show no account of this gateway; start it once first";
+    let found = found.ok_or_else(|| SetupError::Config(why.into()))?;
     let view = AccountView {
         network: config.network,
-        account: found.ok_or_else(|| SetupError::Config(why.into()))?.address,
-        view_keys: Vec::from_iter(seeds.account_keys().into_iter().map(|it| it.view)),
+        account: found.address,
+        view_keys: seeds.view_keys(found.profile.origin.tag),
     };
     Ok((view, nodes))
 }

@@ -50,7 +50,7 @@ pub struct AccountRequest {
 }
 
 impl Applicant {
-    /// For the last seed that has a file.
+    /// For the last seed that has a file, and the newest version of the records.
     pub(crate) fn new(seeds: &Seeds, beginning: Beginning, tag: Hash, serial: u32) -> Applicant {
         let keys = seeds.last();
         Applicant {
@@ -69,11 +69,17 @@ impl Applicant {
         Applicant::new(&seeds, Beginning::Empty, seeds.opening_tag(), 0)
     }
 
-    /// With the tag that the certificate grants, if it grants one. So an account that a restart gave up keeps its address.
+    /// With the tag and the version of the records that the certificate grants, if it grants any. So an account that a restart
+    /// gave up keeps its address, and the certificate for an earlier release still opens one.
     pub(crate) fn to_open(config: &Config, seeds: &Seeds, beginning: Beginning) -> Applicant {
-        let with = |tag| Applicant::new(seeds, beginning, tag, 0);
-        let mut all = seeds.first().account_tag().both().into_iter().map(with);
-        (all.find(|it| Authority::read(config, it).is_ok())).unwrap_or(with(seeds.opening_tag()))
+        let (keys, tags) = (seeds.last(), seeds.first().account_tag());
+        let with = |tag, key| Applicant {
+            gateway_key: keys.identity().public(),
+            account: Some(AccountRequest { beginning, tag, serial: 0, key }),
+        };
+        let mut all = (keys.accounts().iter()).flat_map(|it| tags.map(|tag| with(tag, it.view.signer)));
+        (all.find(|it| Authority::read(config, it).is_ok()))
+            .unwrap_or_else(|| Applicant::new(seeds, beginning, seeds.opening_tag(), 0))
     }
 
     /// What the holder of the admin key must run.

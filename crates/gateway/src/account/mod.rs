@@ -88,17 +88,18 @@ pub async fn find_or_open(
         }
         let Authority { origin, mandate } = authority(config, &survey, &applicant)?;
         let (account, urls) = (origin.address(&config.network), Vec::new());
+        let signer = seeds.signing_key(&mandate.key)?;
         let act = Act::Open(accounts::Opening {
             origin,
             mandate,
             urls,
         });
-        let signer = seeds.last().account().signing.clone();
         send(network, &survey, Action { account, act }, &[signer]).await?;
     }
 }
 
-/// Gives the account the signing key of the last seed that has a file, unless it has that one already.
+/// Gives the account the signing key of the last seed that has a file, in the newest version of the records, unless it has
+/// that one already.
 pub async fn replace_key(network: &Network<'_>, seeds: &Seeds) -> Result<(), SetupError> {
     let (config, next) = (network.config, seeds.last().account().signing.clone());
     loop {
@@ -111,9 +112,7 @@ pub async fn replace_key(network: &Network<'_>, seeds: &Seeds) -> Result<(), Set
         if key == next.public() {
             return Ok(());
         }
-        let mut at_hand = seeds.account_keys().into_iter();
-        let present = at_hand.find(|it| it.view.signer == key);
-        let present = present.ok_or_else(|| seeds.missing())?.signing;
+        let present = seeds.signing_key(&key)?;
         let (tag, serial) = (found.profile.origin.tag, found.profile.serial + 1);
         let applicant = Applicant::new(seeds, beginning_of(found), tag, serial);
         let Authority { mandate, .. } = authority(config, &survey, &applicant)?;

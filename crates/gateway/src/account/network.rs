@@ -149,7 +149,7 @@ impl Survey {
     /// A firm that is later admitted under the same name could open another
     /// with that tag, so the earliest counts.
     pub fn account(&self, firm: &str, tag: TagForms) -> Option<&AccountState> {
-        tag.both().into_iter().find_map(|tag| {
+        tag.into_iter().find_map(|tag| {
             let own = (self.accounts.iter())
                 .filter(|it| it.profile.origin.sponsor == firm && it.profile.origin.tag == tag);
             own.min_by_key(|it| it.profile.origin.admission)

@@ -65,12 +65,8 @@ impl Books {
                 .as_ref()
                 .is_some_and(|it| it.has_accepted(&flight.id))
         };
-        let seeds = self.seeds().all();
-        let open = |flight: &Flight| {
-            seeds
-                .iter()
-                .find_map(|it| flight.records(&it.account().view))
-        };
+        let keys = self.seeds().account_keys();
+        let open = |flight: &Flight| keys.iter().find_map(|it| flight.records(&it.view));
         Ok(flights
             .iter()
             .filter(is_open)

@@ -90,7 +90,7 @@ fn check_same_request(it: &Ordering, answered: &Answered) -> Reply<()> {
     let is_same = answered
         .answer
         .key()
-        .is_some_and(|key| key.request == it.key.request);
+        .is_some_and(|key| key.is_for(it.key.request));
     is_same
         .then_some(())
         .ok_or_else(|| unrecorded(Decision::KeyReused))

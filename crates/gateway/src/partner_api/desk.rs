@@ -249,7 +249,7 @@ impl Desk {
         let mut seeds = self.books.seeds().all();
         let in_force = seeds
             .iter()
-            .position(|it| Some(it.account().view.signer) == signer);
+            .position(|it| signer.is_some_and(|key| it.gives(&key)));
         let valid = seeds.split_off(in_force.unwrap_or(seeds.len() - 1));
         (seeds, valid)
     }

@@ -32,7 +32,7 @@ pub struct AccountTag {
 
 impl AccountTag {
     pub fn own(books: &Books) -> AccountTag {
-        let possible = books.keys().account_tag().both();
+        let possible = books.keys().account_tag();
         let mut tags = (0..=u16::MAX.into())
             .flat_map(|admission| possible.map(|tag| AccountTag { admission, tag }));
         let own = tags.find(|it| it.address(&books.network(), books.firm()) == books.address());

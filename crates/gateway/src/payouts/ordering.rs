@@ -67,7 +67,7 @@ impl Payouts {
         match found.await? {
             (None, None) => Ok(None),
             (Some(payout), _) if payout.order.key.request == key.request => Ok(Some(payout)),
-            (_, Some(Answer::Refused(it))) if it.key.request == key.request => {
+            (_, Some(Answer::Refused(it))) if it.key.is_for(key.request) => {
                 Err(self.orders.show_refusal(&it).await?)
             }
             _ => Err(unrecorded(Decision::KeyReused)),

@@ -215,7 +215,7 @@ impl Remittances {
     ) -> Reply<Option<Answered>> {
         let open_transfer = |answered: &Answered| match &answered.answer {
             Answer::Order(order, progress)
-                if answered.answer.is_pending() && order.key.request == it.key.request =>
+                if answered.answer.is_pending() && order.key.is_for(it.key.request) =>
             {
                 Some(*progress)
             }

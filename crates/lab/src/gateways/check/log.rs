@@ -14,6 +14,8 @@ pub enum Fact {
     /// It takes effect at once, or else when its transfer settles.
     Deal(Option<Hash>, Deal),
     Refusal(Key, Fate),
+    /// It is void if the money came within its ledger, and then a later record may decide the key.
+    Shortfall(Key),
     /// With the number of its first row.
     Payout(PayoutId, OrderNumber),
     /// If this ends the transfer, its orders are refused for good.
@@ -61,6 +63,7 @@ fn fact_of(firm: Firm, transfer: Option<Hash>, record: &Record) -> anyhow::Resul
     Ok(match record {
         Record::Deal(deal) => Some(Fact::Deal(transfer, deal_of(firm, deal)?)),
         Record::Refusal(it) => Some(Fact::Refusal(key_of(&it.key)?, fate(it.reason))),
+        Record::Shortfall(it) => Some(Fact::Shortfall(key_of(&it.key)?)),
         Record::Cancellation(it) => it
             .reason
             .map(|reason| Fact::Cancellation(it.transfer, fate(reason))),

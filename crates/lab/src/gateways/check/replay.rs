@@ -1,6 +1,6 @@
 //! What the firms' logs add up to. It shares no rule with a gateway's posting, so a mistake there cannot hide itself.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::Outcome;
@@ -26,6 +26,8 @@ pub struct Replay {
     pub last_busy: u64,
     pub findings: Findings,
     open: HashMap<(Firm, Hash), Transfer>,
+    /// Those whose fate is only a shortfall's. If a back end was told it, another fate breaks that answer.
+    short: HashSet<Key>,
 }
 
 #[derive(Clone, Default)]
@@ -60,6 +62,10 @@ impl Replay {
             Fact::Deal(Some(id), deal) => self.open.entry((firm, id)).or_default().deals.push(deal),
             Fact::Payout(id, first) => _ = self.payouts.insert(id, first),
             Fact::Refusal(key, fate) => self.decide(key, fate),
+            Fact::Shortfall(key) => {
+                self.decide(key, Fate::InsufficientFunds);
+                self.short.insert(key);
+            }
             Fact::Cancellation(id, fate) => {
                 if let Some(transfer) = self.open.get_mut(&(firm, id)) {
                     transfer.if_cancelled = Some(fate);
@@ -128,7 +134,9 @@ impl Replay {
     }
 
     fn decide(&mut self, key: Key, fate: Fate) {
-        if let Some(earlier) = self.fates.insert(key, fate) {
+        if let Some(earlier) = self.fates.insert(key, fate)
+            && !self.short.remove(&key)
+        {
             let what = format!("the ledger has {key:?} as {earlier:?}, and again as {fate:?}");
             self.findings.violate(Promise::PaidOnce, what);
         }

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use parking_lot::Mutex;
 use rustix::process::Signal;
-use trellis_books::{AccountKeys, AccountView};
+use trellis_books::{AccountKeys, AccountView, RecordsVersion};
 use trellis_gateway::Applicant;
 use trellis_gateway::config::CONFIG;
 use trellis_ledger::accounts::AccountOrigin;
@@ -24,7 +24,7 @@ fn seed_of(firm: &str) -> SecretKey {
 
 pub fn view_key(network: Hash, firm: &str) -> AccountView {
     let seed = seed_of(firm).seed();
-    let view = AccountKeys::from_seed(&seed).view;
+    let view = AccountKeys::of_version(&seed, RecordsVersion::NEWEST).view;
     let origin = AccountOrigin {
         sponsor: firm.into(),
         admission: 0,
