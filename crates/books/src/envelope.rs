@@ -76,9 +76,7 @@ impl Envelope {
         let decoded = decoded.filter(|all| all.iter().all(|it| it.since() <= self.version));
         let records = decoded.ok_or(Unreadable::Encoding)?;
         let is_true = merkle::root(self.leaves(&records)) == append.records_root;
-        is_true
-            .then_some(records)
-            .ok_or(Unreadable::Root)
+        is_true.then_some(records).ok_or(Unreadable::Root)
     }
 
     /// Without it, whoever holds one record's receipt could test guesses at the records beside it.
@@ -187,14 +185,7 @@ pub fn sign_append(
     records: &[Record],
     expiry_ms: u64,
 ) -> Result<Payment, Malformed> {
-    draft_append(
-        &keys.view,
-        account,
-        append,
-        records,
-        expiry_ms,
-    )
-    .sign(network, &[&keys.signing])
+    draft_append(&keys.view, account, append, records, expiry_ms).sign(network, &[&keys.signing])
 }
 
 pub(crate) fn leaf(salt: &Hash, record: &[u8]) -> Hash {

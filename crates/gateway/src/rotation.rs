@@ -57,7 +57,9 @@ impl Rotation {
             && let Err(error) = self.replace_key().await
         {
             match self.books.seed_in_force() == Ok(self.books.seeds().newest()) {
-                true => tracing::warn!(%error, "the account still has version 1 of the records, which is slower"),
+                true => {
+                    tracing::warn!(%error, "the account still has version 1 of the records, which is slower")
+                }
                 false => tracing::warn!(%error, "cannot move to the newest seed"),
             }
             if !error.may_retry() {
@@ -99,7 +101,9 @@ impl Rotation {
     fn has_an_older_key(&self) -> bool {
         let seeds = self.books.seeds();
         let key = (self.books.postings().borrow().account.as_ref()).map(|it| it.key);
-        key.is_some_and(|it| seeds.number_of(&it).is_some() && it != seeds.last().account().view.signer)
+        key.is_some_and(|it| {
+            seeds.number_of(&it).is_some() && it != seeds.last().account().view.signer
+        })
     }
 
     async fn replace_key(&self) -> Result<(), SetupError> {

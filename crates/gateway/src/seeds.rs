@@ -133,7 +133,12 @@ impl Seeds {
 
     /// Of each seed, in each version of the records.
     pub fn account_keys(&self) -> Vec<AccountKeys> {
-        Vec::from_iter(self.known.read().iter().flat_map(|it| it.accounts().to_vec()))
+        Vec::from_iter(
+            self.known
+                .read()
+                .iter()
+                .flat_map(|it| it.accounts().to_vec()),
+        )
     }
 
     pub fn signing_key(&self, key: &PublicKey) -> Result<SecretKey, SetupError> {
@@ -145,7 +150,9 @@ impl Seeds {
     pub fn view_keys(&self, tag: Hash) -> Vec<ViewKey> {
         let [.., of_the_newest] = self.first().account_tag();
         let all = self.account_keys().into_iter().map(|it| it.view);
-        Vec::from_iter(all.filter(|it| tag != of_the_newest || it.version() == RecordsVersion::NEWEST))
+        Vec::from_iter(
+            all.filter(|it| tag != of_the_newest || it.version() == RecordsVersion::NEWEST),
+        )
     }
 
     /// The tag for an account that the last seed is to open. The first seed alone must be enough to find it again.

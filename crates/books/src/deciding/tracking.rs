@@ -53,13 +53,7 @@ impl Writer {
             ..Append::default()
         };
         let expiry_ms = head.close_time_ms + self.lifetime_ms;
-        let unsigned = draft_append(
-            &keys.view,
-            head.address,
-            append,
-            &[],
-            expiry_ms,
-        );
+        let unsigned = draft_append(&keys.view, head.address, append, &[], expiry_ms);
         let payment = unsigned.sign(&self.network, &[&keys.signing]).ok()?;
         self.adopt(Flight {
             id: payment.view().id(&self.network),

@@ -15,9 +15,12 @@ fn only_appends_after_it_have_short_hashes_of_requests() {
     it.record(NORTH, payment("before", "ann", "bob", usd(1)));
     it.accept(&[it.net.upgrading(NORTH)]);
     it.record(NORTH, payment("after", "ann", "bob", usd(1)));
-    let whole = order("any", "ann", Destination::Customer(text("bob")), usd(1)).key.request;
+    let whole = order("any", "ann", Destination::Customer(text("bob")), usd(1))
+        .key
+        .request;
     let answers = &mut it.at(NORTH).books.tables.answers;
-    let recorded = ["before", "after"].map(|key| answers.get(&id(key)).unwrap().answer.key().unwrap().request);
+    let recorded =
+        ["before", "after"].map(|key| answers.get(&id(key)).unwrap().answer.key().unwrap().request);
     assert_eq!(recorded, [whole, shortened(whole)]);
     assert_eq!(it.amounts(NORTH, USD), [98, 2, 0]);
 }

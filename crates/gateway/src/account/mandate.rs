@@ -75,9 +75,15 @@ impl Applicant {
         let (keys, tags) = (seeds.last(), seeds.first().account_tag());
         let with = |tag, key| Applicant {
             gateway_key: keys.identity().public(),
-            account: Some(AccountRequest { beginning, tag, serial: 0, key }),
+            account: Some(AccountRequest {
+                beginning,
+                tag,
+                serial: 0,
+                key,
+            }),
         };
-        let mut all = (keys.accounts().iter()).flat_map(|it| tags.map(|tag| with(tag, it.view.signer)));
+        let mut all =
+            (keys.accounts().iter()).flat_map(|it| tags.map(|tag| with(tag, it.view.signer)));
         (all.find(|it| Authority::read(config, it).is_ok()))
             .unwrap_or_else(|| Applicant::new(seeds, beginning, seeds.opening_tag(), 0))
     }

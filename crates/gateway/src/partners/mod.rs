@@ -32,7 +32,7 @@ pub use self::messages::{
     Greeting, HOLDING_TIME, MOST_PRICES, MOST_QUESTIONS, MOST_SOUGHT, Match, Message, PASS, PATH,
     Question, RECALLED_BYTES, VERSION,
 };
-pub use self::offer::{Acceptance, AccountTag, Announcement, Beneficiary, Offer, Path};
+pub use self::offer::{Acceptance, AccountTag, Announcement, Beneficiary, Offer, Path, bound_to};
 pub use self::privacy::{Conversation, DecryptionKey, Unreadable};
 pub use self::quote::{DeskQuote, PriceList, Wanted};
 pub use self::session::Sessions;

@@ -13,7 +13,6 @@ use trellis_books::rows::Answered;
 use trellis_books::{Authority, Id, Placement, Premise, Request, Text};
 use trellis_engine::SentTransfer;
 use trellis_ledger::Hash;
-use trellis_ledger::accounts::Transfer;
 
 use super::Remittances;
 use super::standing::Conduct;
@@ -53,6 +52,8 @@ pub struct Plan {
     pub path: Path,
     pub announcement: Announcement,
     pub binding: Hash,
+    /// Whether all parties take a path to a root of bindings, and short hashes of details.
+    pub is_compact: bool,
     pub exchange: Option<Exchange>,
     /// The order's.
     pub details: Hash,
@@ -88,6 +89,7 @@ impl Plan {
             firm: firm.into(),
             path,
             binding: announcement.binding(),
+            is_compact: false,
             announcement,
             exchange,
             details: Hash::default(),
@@ -168,11 +170,11 @@ impl Remittances {
             (placement.order.payer.clone(), mpsc::unbounded_channel());
         // If an append is given up, the order is decided again, and that is another transfer.
         let offer_each = async {
-            while let Some(SentTransfer { transfer, .. }) = initiated.recv().await {
+            while let Some(sent) = initiated.recv().await {
                 let _ = plan.initiated.set(());
                 tokio::spawn(
                     self.clone()
-                        .offer_or_cancel(plan.clone(), transfer, payer.clone()),
+                        .offer_or_cancel(plan.clone(), sent, payer.clone()),
                 );
             }
             Ok(())
@@ -246,11 +248,11 @@ impl Remittances {
         Ok(found.filter(|it| open_transfer(it).is_none()))
     }
 
-    async fn offer_or_cancel(self: Arc<Self>, plan: Arc<Plan>, transfer: Transfer, payer: Text) {
-        let id = transfer
+    async fn offer_or_cancel(self: Arc<Self>, plan: Arc<Plan>, sent: SentTransfer, payer: Text) {
+        let id = (sent.transfer)
             .id(&self.books.network())
             .expect("the writer has checked it");
-        let Err(objection) = self.offer(&plan, &transfer, Id::of(id)).await else {
+        let Err(objection) = self.offer(&plan, &sent, Id::of(id)).await else {
             return;
         };
         *plan.objection.lock() = Some(objection.clone());
@@ -299,7 +301,7 @@ impl Remittances {
     async fn offer(
         &self,
         plan: &Plan,
-        transfer: &Transfer,
+        SentTransfer { transfer, bindings }: &SentTransfer,
         reference: Id,
     ) -> Result<(), Objection> {
         let desk = plan.exchange.as_ref().map(|it| it.desk.as_str());
@@ -328,7 +330,8 @@ impl Remittances {
                 path: plan.path,
                 expires_ms: transfer.terms.expiry_ms,
                 binding: Some(plan.binding),
-                binding_path: None,
+                binding_path: (bindings.as_ref().filter(|_| plan.is_compact))
+                    .map(|it| it.path(transfer.place)),
                 quote: plan.quote().filter(|_| desk == Some(firm)).cloned(),
                 announcement: (firm == plan.firm).then(|| plan.announcement.clone()),
             };

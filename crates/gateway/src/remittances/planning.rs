@@ -16,7 +16,7 @@ use crate::model::{Customer, Details, RemittanceRequest, check_details, id_or_ph
 use crate::money::Money;
 use crate::orders::unrecorded;
 use crate::partner_api::Present;
-use crate::partners::{Announcement, DeskQuote, Path, Wanted, unavailable};
+use crate::partners::{Announcement, DeskQuote, Path, Wanted, bound_to, unavailable};
 
 /// The detail that statements show.
 const REFERENCE: &str = "reference";
@@ -120,7 +120,7 @@ impl Remittances {
             plan.note_described(payee.clone().map(Box::new));
         }
         let desk = plan.exchange.as_ref().map_or(firm, |it| &it.desk);
-        let is_compact =
+        plan.is_compact =
             partners.is_up_to_date(firm).await? && partners.is_up_to_date(desk).await?;
         let (order, told) = (&mut placement.order, plan.announcement.particulars(payee));
         let own_payee = placement.credit.as_ref().map(|it| &it.customer);
@@ -132,7 +132,7 @@ impl Remittances {
                 plan.announcement.salt,
                 told.encode(),
                 as_of,
-                is_compact.then_some(order.key.id),
+                plan.is_compact.then_some(order.key.id),
             )
             .await?;
         order.details = Some(plan.details);
@@ -143,6 +143,7 @@ impl Remittances {
                 .because("the partners took too long to agree it; send the same request again"));
         }
         placement.terms = (plan.path).terms(self.books.firm(), me, Some(plan.binding), expires_ms);
+        placement.binding = (plan.is_compact).then(|| bound_to(self.books.firm(), plan.binding));
         Ok(plan)
     }
 

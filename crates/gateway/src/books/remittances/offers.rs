@@ -59,7 +59,8 @@ impl OfferRow {
         expires_ms: u64,
     ) -> OfferRow {
         OfferRow {
-            details: DetailsRow::new(customer, salt, offered.encode(), as_of),
+            details: DetailsRow::new(customer, salt, offered.encode(), as_of)
+                .tied_to(offered.nonce.and(Some(offered.reference))),
             reference: offered.reference,
             expires_ms,
         }
