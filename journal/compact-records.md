@@ -34,6 +34,26 @@ These gains are from a model in Python, or counted by hand. None was built.
 
 A text is packed by its alphabet: 16 bytes for a UUID, four bits a character for hexadecimal, and six for letters, digits, `-` and `_`. That depends on no other text. Only the names of tokens and firms, and a payout's id, are shared within an append, and no customer chooses those.
 
+## The details' hash
+
+It must be keyed and cover the payment's id. But rows are checked where neither the key nor the record is at hand, and in a recall each firm checks the other's hash, as its password.
+
+| Option | Verdict |
+| --- | --- |
+| Keep 32 bytes | About 28 bytes more an order, counted by hand, which leaves nothing below 200 |
+| A hash under the firm's key | Every read of a row needs the key and the payment's id. The other firm cannot check it, so recalls would need signatures by the account's key |
+| **The id inside the hash, and the secret inside the details** | Chosen |
+
+The record's 32 bytes are 96 bits that cover the id, the id itself, and zeros. An append has that id already, so it holds only the bits. A row is still checked from its own columns, and a forgery must aim at one payment. Whole hashes stay valid.
+The sender's salt is random, so nobody else can search for a collision there. The payee's firm gets its salt from the sender, so it adds a nonce under its own key. It tells that only in a recall, when the hash is long fixed.
+
+A gateway of `c65f484a` could not check such a hash, nor follow a path of bindings. So both are used only if every party's greeting has version 2. Details within the firm keep whole hashes, since a repeated request must put back the very row that it wrote before the upgrade.
+
+## The move
+
+A mandate names one key, so no existing one allows the rekey, and the admin must certify again. The other way was a version inside the records, with which a thief of the seed could stop every copy of the books.
+Requests' hashes are shortened by the writer, and only in deals and refusals. Held orders and payouts derive their salts from theirs.
+
 ## The root of bindings must cover its count
 
 The first design had only the root, and demanded that a path's index be the step's place. That is not enough, since the sender also names the count. In a tree of seven leaves, the seventh is at right, right from the root. So is the sixth in a tree of six.
@@ -49,6 +69,6 @@ A record that wraps a deal, to add a fee or accounts, can take one of the 62 fre
 | Part | Verdict |
 | --- | --- |
 | The request's hash, in 12 bytes | Sound. It is keyed, so a reused key passes with odds of 2⁻⁹⁶, and a collision takes about 2⁴⁸ recorded orders |
-| The details' hash, in 12 bytes | **Not yet.** Today's is not keyed, lacks the payment's id, and has a salt that the sending partner picks. In 2⁴⁸ tries a partner finds two originators with one short hash, and gives back the other after a restore. No program shortens it yet. Twelve bytes do once it is keyed and covers the id, though the key's holder can still make collisions |
+| The details' hash, in 12 bytes | **Not as it was.** The whole one is not keyed, lacks the payment's id, and has a salt that the sending partner picks. In 2⁴⁸ tries a partner finds two originators with one short hash, and gives back the other after a restore. [That is mended](#the-details-hash) |
 | The root of bindings | Sound. It keeps 32 bytes, covers the count, and separates leaves from nodes. Paths show nothing while bindings are salted |
 | Lengths | Acceptable. Padding is for each append, so several orders show their texts' total to within 169 bytes. Payments within the firm and refusals are still not padded, and now also hint at alphabets |

@@ -24,6 +24,16 @@ Any freeze voids the guarded appends in flight at every firm, with all else that
 
 An issuer that froze someone in every ledger would stop all payments. So after two freezes within 5 s, a writer goes back to witnesses until 5 s after the last. Either way is safe.
 
-With the guard left out of the append, the oracle `every_answer_was_true` finds a frozen customer's payment. The simulator's writers send no guards yet, and the SDK does not have them. The outside check and `docs/protocol.md` have the times in the state, and not the step. They must before protocol 4 is released.
+With the guard left out of the append, the oracle `every_answer_was_true` finds a frozen customer's payment. The simulator's writers send no guards. The SDK, the outside check and `docs/protocol.md` have the step.
 
-An independent reader found a hole that must be closed first too. Say a freeze is in ledger 5 and its thaw in 10, and the network restarts from 8. A guard from books on the old chain then passes, if the firm appended nothing after 8, and the frozen customer pays. A restart should count as a freeze.
+## A restart counts as a freeze
+
+An independent reader found a hole. Say a freeze is in ledger 5 and its thaw in 10, and the network restarts from 8. A guard from books on the old chain then passes, and the frozen customer pays.
+
+| Counting the restart from | Verdict |
+| --- | --- |
+| The ledger that enacts it | Too late by the window. A gateway sends its append again at once, so that is in the very first ledgers |
+| The end of the ledger that takes it in | Too late by that ledger, since payments come before notices |
+| **The first payment of a ledger that carries it,** fresh and authorized | Chosen. A liar gains nothing by repeating a plan that has failed |
+
+A ledger of the new chain that closes before any carries the restart is not covered. A writer does not see a restart as a freeze, so its voided appends wait for their expiry or for its next start.
