@@ -18,7 +18,7 @@ const decisionOf = (all, key) => all.map((it) => it.deal?.order ?? it.refusal ??
 const isShort = (hash) => hash.endsWith("00".repeat(20));
 
 async function certifyAsLogged(firm) {
-  const [, word] = await eventually("it names the admin's step", async () => (await readFile(firm.gateways[0].log, "utf8")).match(/version 1 of the records.*--gateway-key (\w+)/));
+  const [, word] = await eventually("it names the admin's step", async () => (await readFile(firm.gateways[0].log, "utf8")).match(/version 1 of the records.*--gateway-key (\w+)/s));
   await firm.certify(word);
 }
 

@@ -7,7 +7,7 @@ import { Firm } from "./firms.js";
 import { outcome, relayTo } from "./partner_firms.js";
 import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
 
-let site, network, link, firm, east;
+let site, network, link, firm, east, south;
 const pay = (asset) => firm.settle("/v1/payments", { from: "ann", to: "bob", amount: "1", asset });
 
 before(async () => {
@@ -16,7 +16,8 @@ before(async () => {
   link = await relayTo(site, network.nodes[0].api);
   firm = new Firm(site, network, "north", sqliteFile(site, "north"), { nodes: [link.url], remittances: 'desk_customer = "desk"' });
   east = new Firm(site, network, "east", sqliteFile(site, "east"));
-  await Promise.all([firm.setUp([east]), east.setUp([firm])]);
+  south = new Firm(site, network, "south", sqliteFile(site, "south"), { ...firm.options, recordsVersion: 1 });
+  await Promise.all([firm.setUp([east]), south.setUp([east]), east.setUp([firm, south])]);
   await Promise.all([firm.addCustomer("ann", {}, { KES: "10" }), firm.addCustomer("bob")]);
   assert.equal(outcome(await pay("KES")), "confirmed");
 });
@@ -72,18 +73,30 @@ test("a hold and the payment of a request keep their answers when the payer's nu
   assert.deepEqual(await sendBoth(), ["open", "confirmed"]);
 });
 
-test("a desk that lags by more than an offer lasts gives a freezable asset at a later offer", async () => {
-  await Promise.all([firm.addCustomer("desk", {}, { KES: "100" }), east.addCustomer("eve", { name: "Eve" }, { USD: "10" })]);
-  await firm.call("PUT", "/v1/rates/USD/KES", { rate: "2" });
-  const remittance = { from: "eve", firm: "north", desk: "north", to: "bob", amount: "1", asset: "USD", payee_asset: "KES" };
+/** Opens a desk, and returns the function that sends one remittance through it while its firm hears of no ledger. */
+async function laggingDesk(at) {
+  await Promise.all([at.addCustomer("desk", {}, { KES: "100" }), at.addCustomer("bob"), east.addCustomer("eve", { name: "Eve" }, { USD: "10" })]);
+  await at.call("PUT", "/v1/rates/USD/KES", { rate: "2" });
+  const remittance = { from: "eve", firm: at.name, desk: at.name, to: "bob", amount: "1", asset: "USD", payee_asset: "KES" };
   assert.equal(outcome(await east.settle("/v1/remittances", remittance)), "confirmed");
-  async function sendWhileDeaf() {
+  return async (key, meanwhile) => {
     const release = link.hold();
-    const { body } = await east.send("POST", "/v1/remittances", remittance, { key: "late" }).finally(release);
+    await meanwhile?.();
+    const { body } = await east.send("POST", "/v1/remittances", remittance, { key }).finally(release);
     const { ledger } = await east.call("GET", "/v1/status");
-    await eventually("the desk has caught up", async () => (await firm.call("GET", "/v1/status")).ledger >= ledger);
+    await eventually("the desk has caught up", async () => (await at.call("GET", "/v1/status")).ledger >= ledger);
     return outcome(body);
-  }
-  assert.notEqual(await sendWhileDeaf(), "confirmed");
-  await eventually("it is paid", async () => (await sendWhileDeaf()) === "confirmed");
+  };
+}
+
+test("without guards, a desk that lags by more than an offer lasts gives a freezable asset at a later offer", async () => {
+  const sendWhileDeaf = await laggingDesk(south);
+  assert.notEqual(await sendWhileDeaf("late"), "confirmed");
+  await eventually("it is paid", async () => (await sendWhileDeaf("late")) === "confirmed");
+});
+
+test("under a guard it gives that asset at once, but not after a freeze that it has yet to hear of", async () => {
+  const sendWhileDeaf = await laggingDesk(firm);
+  assert.equal(await sendWhileDeaf("guarded"), "confirmed");
+  assert.notEqual(await sendWhileDeaf("frozen", () => network.wallet("freeze", "mint", firm.customers.get("desk"), "KES")), "confirmed");
 });

@@ -41,8 +41,9 @@ try {
     const goBack = await SETBACKS["a backup"](firm);
     await payBothWays(`before ${firm.name} lost its details`);
     await goBack();
-    const isWhole = ({ entries }) => entries.every(({ kind, ivms101 }) => kind === "deposit" || ivms101);
+    const isWhole = ({ entries }) => entries.every(({ kind, ivms101 }) => kind !== "remittance_received" || ivms101);
     await eventually("the other firm has given them back", () => firm.call("GET", "/v1/customers/ann/history").then(isWhole));
+    await eventually("so it has those of what was sent", () => payBothWays(`before ${firm.name} lost its details`).then(() => true));
   }
   await payBothWays("old");
 

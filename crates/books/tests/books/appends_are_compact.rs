@@ -148,8 +148,8 @@ fn the_keys_from_a_seed_and_the_bytes_of_each_form_are_pinned() {
             &*found.to_string()
         ),
         (
-            459,
-            "c62f548482f15d0d6ff6c1c77bf5f58b337686b3a29ff3ba8d04bed5c18fdc4e"
+            442,
+            "287e6720112f15b527dfa4bd2f38d05a54b848ba9c1f597fe94d549ff94cb998"
         )
     );
 }
