@@ -36,4 +36,4 @@ An independent reader found a hole. Say a freeze is in ledger 5 and its thaw in 
 | The end of the ledger that takes it in | Too late by that ledger, since payments come before notices |
 | **The first payment of a ledger that carries it,** fresh and authorized | Chosen. A liar gains nothing by repeating a plan that has failed |
 
-A ledger of the new chain that closes before any carries the restart is not covered. A writer does not see a restart as a freeze, so its voided appends wait for their expiry or for its next start.
+A ledger of the new chain that closes before any carries the restart is not covered. A writer sees neither a restart nor the move to protocol 4 as a freeze. So after its start, and after that move, it uses witnesses until it has posted a newer ledger.

@@ -62,6 +62,12 @@ impl Writing {
             writer.least_amounts = rulebook.junk.min_amounts.clone();
             let freezable = (0..).zip(&rulebook.assets).filter(|(_, it)| it.freezable);
             writer.freezable = freezable.map(|(id, _)| id).collect();
+            if !writer.uses_guards && rulebook.charter.protocol >= GUARDS_PROTOCOL {
+                // The ledger that enacted it, or a restart, counts as a freeze, and the books may not have posted that yet.
+                let now_ms = crate::clock::now_ms();
+                let freezes = Vec::from_iter(writer.freezable.iter().map(|it| (*it, now_ms)));
+                writer.note_freezes(&freezes);
+            }
             writer.uses_guards = rulebook.charter.protocol >= GUARDS_PROTOCOL;
             self.rulebook = Some(rulebook);
         }
