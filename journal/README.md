@@ -13,6 +13,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [starting-point](starting-point.md) | From probes before the first line: do not flood, check signatures in large batches, number the outputs and keep them in a plain file, and use TLS over TCP and not QUIC. Distance sets the floor on latency |
 | [baseline](baseline.md) | Measure later work against the first commit that ran, which held 3,000 payments a second with a p99 of 4.8 s |
 | [earlier-results](earlier-results.md) | No decision: the figures from before the certified ballots |
+| [figures-of-earlier-builds](figures-of-earlier-builds.md) | No decision: the figures that the book had gathered from many commits |
 | [results-along-the-way](results-along-the-way.md) | No decision: the results from several commits, while the certified ballots were built |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | No decision: the figures of the builds between 0.1.0 and `5c0b2fb9`, run in turn |
 | [protocol-2-and-the-first-step-of-the-node](protocol-2-and-the-first-step-of-the-node.md) | No decision: what accounts and the node's redesign are to reach, beside what they have reached, and what is left out |
