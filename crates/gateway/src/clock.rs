@@ -53,6 +53,11 @@ impl Pulse {
         }
     }
 
+    /// As if it had stood still until then.
+    pub fn wake(&self, now_ms: u64) {
+        self.0.lock().woke = Some(Moment::at(now_ms));
+    }
+
     /// When the process last went on after standing still. Whoever asks may be the first to run since.
     pub fn woke_ms(&self) -> u64 {
         if self.0.lock().last_ms.is_some() {

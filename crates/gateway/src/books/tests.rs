@@ -455,6 +455,56 @@ async fn twins_that_take_turns_both_get_their_appends_accepted_and_overdraw_nobo
     it.accept(&[second.payment, first.payment]).await;
 }
 
+async fn nobody_is_answered_after_a_failover_until_a_ledger_has_closed(mut it: Stage) {
+    let (database, twin) = (
+        it.books.database.clone(),
+        Exchanger::new(&it.books.database),
+    );
+    let floor = async |flight: Option<&Flight>| {
+        let call = Call {
+            is_writer: true,
+            last_turn: Some(Default::default()),
+            wants_turn: flight.is_some(),
+            flights: Vec::from_iter(flight.cloned().map(Arc::new)),
+            ..Call::default()
+        };
+        let (last_saved, last_posted) = (0, u64::MAX);
+        twin.exchange(
+            &call,
+            Known {
+                last_saved,
+                last_posted,
+            },
+        )
+        .await
+        .unwrap()
+        .0
+        .floor
+    };
+    let close_now = async |it: &mut Stage| {
+        let gap_ms = crate::clock::now_ms().saturating_sub(it.net.now_ms());
+        it.net.close_after(gap_ms, &[]);
+        catch_up(&it.books, &it.net).await;
+        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+        database.freshness().beat();
+    };
+    let written = decide(&it.books, &mut it.writer, &[Request::Ping]).await;
+    database.freshness().beat();
+    while floor(written.flight.as_ref()).await.is_none() {
+        close_now(&mut it).await;
+    }
+    let mut session = database.turn().await.unwrap();
+    session
+        .execute("DELETE FROM last_turn", vec![])
+        .await
+        .unwrap();
+    session.commit().await.unwrap();
+    assert_eq!([floor(None).await, floor(None).await], [None; 2]);
+    while floor(None).await.is_none() {
+        close_now(&mut it).await;
+    }
+}
+
 async fn books_that_may_be_behind_answer_no_read(mut it: Stage) {
     let (database, working) = (it.books.database.clone(), it.books.working.clone());
     let is_refused = async || {
@@ -713,6 +763,7 @@ on_both_databases!(
     twins_post_each_ledger_once_and_know_each_others_customers,
     an_erasure_also_erases_from_a_restored_backup_and_spares_later_details,
     twins_that_take_turns_both_get_their_appends_accepted_and_overdraw_nobody,
+    nobody_is_answered_after_a_failover_until_a_ledger_has_closed,
     books_that_may_be_behind_answer_no_read,
     an_erasure_covers_details_from_ledgers_that_were_given_up,
     books_on_a_chain_that_was_given_up_stop_and_list_what_is_lost_once_rebuilt,

@@ -52,6 +52,11 @@ impl Freshness {
         self.pulse.beat(now_ms());
     }
 
+    /// Nobody is answered until the books have a ledger that closed after now, as after a start.
+    pub fn start_anew(&self) {
+        self.pulse.wake(now_ms());
+    }
+
     pub fn note_contact(&self) {
         *self.contact.lock() = Some(Instant::now());
     }

@@ -1,6 +1,8 @@
 //! The engine's exchange with the database, as one script. [`Call`] says what it must do.
 
 use std::fmt::Write;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use trellis_books::Block;
 use trellis_books::rows::Head;
@@ -18,6 +20,8 @@ pub struct Exchanger {
     database: Database,
     /// Stands for this process in a reservation.
     me: u64,
+    /// The number of the last turn that it has seen.
+    turns: Arc<AtomicU64>,
 }
 
 /// The ledgers that memory had when the exchange began.
@@ -34,8 +38,12 @@ fn draw() -> u64 {
 
 impl Exchanger {
     pub fn new(database: &Database) -> Exchanger {
-        let (database, me) = (database.clone(), draw());
-        Exchanger { database, me }
+        let (database, me, turns) = (database.clone(), draw(), Arc::default());
+        Exchanger {
+            database,
+            me,
+            turns,
+        }
     }
 
     /// Also returns the tables' head, if memory may have to start again from there.
@@ -48,7 +56,14 @@ impl Exchanger {
             DatabaseError::Unexpected("a damaged turn, promise or append in flight".into())
         })?;
         call.promise.inspect(|it| freshness.note_promise(it.ledger));
+        // A failover empties the turns. It may have lost a promise too, which only the twin that made it knew of.
+        let turns = reply.last_turn.number;
+        let has_gone_back = self.turns.swap(turns, Ordering::SeqCst) > turns;
+        if has_gone_back {
+            freshness.start_anew();
+        }
         reply.floor = match needed {
+            Needed::Ledger(_) if has_gone_back => None,
             Needed::Nothing => Some(saved),
             Needed::Unknown => None,
             Needed::Ledger(_) => {
