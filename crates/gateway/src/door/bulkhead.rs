@@ -9,7 +9,8 @@ use super::recent::{Least, Recent};
 const OVERTAKEN_MS: u64 = 2_000;
 /// A line is measured this often. A burst makes it longer once, and an overload each time.
 const REVIEW_MS: u64 = 500;
-/// A line counts as growing once it has gained an eighth, and at least this many, at two reviews in a row.
+/// A line counts as growing once it has gained an eighth, and at least this many, at two reviews in a row. It does not while those
+/// inside dwindle faster, as after a payroll.
 const LEAST_GROWTH: usize = 128;
 /// The longest that anything waits in a line...
 const PATIENCE_MS: u64 = 5_000;
@@ -60,6 +61,8 @@ pub(super) struct Bulkhead<T> {
     pub line: VecDeque<(u64, T)>,
     /// When the line was last measured, its length, and whether it had grown.
     reviewed: (u64, usize, bool),
+    /// How many then waited or counted as inside.
+    backlog: usize,
     overloaded_until_ms: u64,
 }
 
@@ -76,6 +79,7 @@ impl<T> Bulkhead<T> {
             refused: Recent::default(),
             line: VecDeque::new(),
             reviewed: (now_ms, 0, false),
+            backlog: 0,
             overloaded_until_ms: 0,
         }
     }
@@ -118,7 +122,9 @@ impl<T> Bulkhead<T> {
     pub fn review(&mut self, now_ms: u64) {
         let ((at_ms, before, had_grown), length) = (self.reviewed, self.line.len());
         if now_ms >= at_ms + REVIEW_MS {
-            let has_grown = length >= before + LEAST_GROWTH.max(before / 8);
+            let backlog = std::mem::replace(&mut self.backlog, length + self.counted);
+            let has_grown =
+                length >= before + LEAST_GROWTH.max(before / 8) && self.backlog > backlog;
             if has_grown && had_grown && before > 0 {
                 self.note_overload(now_ms);
             }
