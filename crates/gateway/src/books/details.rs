@@ -160,18 +160,17 @@ pub(super) async fn describe(
     session: &mut Session,
     payees: &[(Hash, String)],
 ) -> Result<Vec<Spared>> {
-    let rows = payees
-        .iter()
-        .map(|(id, payee)| json!({ "id": id, "beneficiary": payee }));
+    let mut rows = Columns::default();
+    for (id, payee) in payees {
+        rows.row().text("id", id).text("beneficiary", payee);
+    }
     let columns = ["id", "customer", "other_customer", "beneficiary"]
         .map(|it| format!("personal_details.{it} AS {it}"));
     let sql = format!(
         "UPDATE personal_details SET beneficiary = given.beneficiary FROM given WHERE personal_details.id = given.id RETURNING {}",
         columns.join(", ")
     );
-    let described = session
-        .query_given(DETAILS_ID.table, &Vec::from_iter(rows), &sql, vec![])
-        .await?;
+    let described = session.query_columns(rows, &sql).await?;
     Ok(described.into_iter().map(Spared::Beneficiary).collect())
 }
 

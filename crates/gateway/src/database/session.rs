@@ -397,6 +397,27 @@ impl Session {
         Ok(written)
     }
 
+    /// The same as [`Session::query_given`], in a transaction, at half the cost. SQLite runs `sql` for a part of the rows at a time.
+    pub async fn query_columns<T: Row>(&mut self, rows: Columns, sql: &str) -> Result<Vec<T>> {
+        let with = format!("WITH given ({}) AS MATERIALIZED", rows.names());
+        let (is_kept, mut found) = (self.keeps_statements(), Vec::new());
+        macro_rules! send {
+            ($link:ident, $sources:expr) => {
+                for (source, arguments) in $sources.map_err(sqlx::Error::Encode)? {
+                    let sql = AssertSqlSafe(format!("{with} ({source}) {sql}"));
+                    let query = sqlx::query_as_with(sql, arguments).persistent(is_kept);
+                    let rows: Vec<T> = guarded!($link, self.time_limit, query.fetch_all($link.connection()))?;
+                    found.extend(rows);
+                }
+            };
+        }
+        match &mut self.link {
+            Either::Postgres(link) => send!(link, rows.for_postgres()),
+            Either::Sqlite(link) => send!(link, rows.for_sqlite()),
+        }
+        Ok(found)
+    }
+
     /// Commits, empties SQLite's log, and begins again. Returns false if a reader still needs the log. Writers wait meanwhile, so
     /// it soon gives up.
     pub(super) async fn empty_log(&mut self) -> Result<bool> {

@@ -17,7 +17,7 @@ use crate::books::details;
 use crate::books::details_row::DetailsRow;
 use crate::books::{Books, tables};
 use crate::clock::now_ms;
-use crate::database::{Cell, Key, Result, Session};
+use crate::database::{Cell, Columns, Key, Result, Session};
 use crate::ivms101::{Person, WITHHELD};
 use crate::keys::Keys;
 use crate::model::Particulars;
@@ -157,31 +157,27 @@ pub(super) async fn note_lost(
     posted: &Posted,
     own_firm: &str,
 ) -> Result<()> {
-    let rows = posted
-        .entries
-        .iter()
-        .filter_map(|it| match &it.counterparty {
-            Some(Counterparty::Firm(firm)) if firm.as_str() != own_firm => Some(Lost {
-                details: it.details?,
-                firm: firm.to_string(),
-                customer: it.customer.to_string(),
-                ledger: it.ledger,
-                reference: hex::encode(&it.reference),
-                is_credit: (it.amount > 0).into(),
-                noted_ms: now_ms(),
-                attempts: 0,
-                due_ms: now_ms() + if it.amount > 0 { 0 } else { FIRST_PAUSE_MS },
-            }),
-            _ => None,
-        });
+    let (mut rows, now_ms) = (Columns::default(), now_ms());
+    for it in &posted.entries {
+        if let (Some(Counterparty::Firm(firm)), Some(details)) = (&it.counterparty, it.details)
+            && firm.as_str() != own_firm
+        {
+            rows.row()
+                .text("details", details)
+                .text("firm", firm)
+                .text("customer", &it.customer)
+                .integer("ledger", it.ledger)
+                .text("reference", hex::encode(&it.reference))
+                .integer("is_credit", it.amount > 0)
+                .integer("noted_ms", now_ms);
+        }
+    }
     let sql = format!(
-        "INSERT INTO recalls SELECT details, firm, customer, ledger, reference, is_credit, noted_ms, attempts, due_ms FROM given
+        "INSERT INTO recalls SELECT given.*, 0, noted_ms + (1 - is_credit) * {FIRST_PAUSE_MS} FROM given
         WHERE NOT ({}) ON CONFLICT DO NOTHING",
         is_whole("given")
     );
-    session
-        .execute_given(RECALL.table, &Vec::from_iter(rows), &sql)
-        .await?;
+    session.query_columns::<()>(rows, &sql).await?;
     for (customer, ledger) in &posted.erased {
         let sql = "DELETE FROM recalls WHERE customer = $1 AND ledger <= $2";
         session
