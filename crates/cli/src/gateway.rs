@@ -93,7 +93,14 @@ enum Command {
     /// Move the account and all customers to the next seed, which must be beside `seed_file` at every gateway. With no new seed, move an account to the newest version of the records. No gateway need stop
     Rotate { config: PathBuf },
     /// Post the books again after a restart of the network has given up ledgers, and list what is lost. Stop the gateways first
-    Rebuild { config: PathBuf },
+    Rebuild {
+        config: PathBuf,
+        /// Begin at this checkpoint, and not at the account's opening
+        #[arg(long, value_name = "FILE")]
+        from: Option<PathBuf>,
+    },
+    /// Write a file from which a rebuild can begin into a folder, and print its path. No gateway need stop
+    Checkpoint { config: PathBuf, folder: PathBuf },
     /// Move books from before accounts onto one. Stop the old gateways first. A start does the same, unless the books are in doubt
     Upgrade(UpgradeArgs),
     /// Pay each customer's whole balance to an address, from CSV with the columns id and address. Exits with 1 if any money is left
@@ -188,9 +195,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Some(Command::SignMotion(args)) => {
             in_office(&args.config, async |it| motion::sign(it, &args).await)?
         }
-        Some(Command::Rebuild { config }) => block_on(async {
+        Some(Command::Checkpoint { config, folder }) => in_office(&config, async |office| {
+            let path = office
+                .write_checkpoint(&folder, &rebuild::show_progress())
+                .await?;
+            println!("{}", path.display());
+            Ok(())
+        })?,
+        Some(Command::Rebuild { config, from }) => block_on(async {
+            let (config, show) = (Config::load(&config)?, rebuild::show_progress());
             let operator =
-                trellis_gateway::rebuild(&Config::load(&config)?, rebuild::print).await?;
+                trellis_gateway::rebuild(&config, from.as_deref(), &show, rebuild::print).await?;
             announce_command(&operator.office).await
         })?,
         Some(Command::Rotate { config }) => {

@@ -15,6 +15,7 @@ pub mod spare;
 mod sqlite_file;
 pub mod tallies;
 mod tls;
+mod whole_table;
 
 use std::fs::{self, OpenOptions, Permissions};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
@@ -36,6 +37,7 @@ use self::session::{Either, MUST_BE_ADMITTED, Pool, REPORT_TIME, STATEMENT_TIME}
 pub use self::session::{Key, Param, Row, Session};
 use self::spare::Spare;
 use self::sqlite_file::SqliteFile;
+pub use self::whole_table::WholeTable;
 
 const GENERAL_CONNECTIONS: usize = 16;
 const REPORT_CONNECTIONS: usize = 2;

@@ -269,6 +269,10 @@ pub enum SetupError {
          the account's opening, and that each restart's file is installed in the gateway's folder"
     )]
     NotRebuilt(String),
+    #[error("no checkpoint was written, since {0}")]
+    NoCheckpoint(String),
+    #[error("the books are as they were, since {0}. Give an older checkpoint, or none")]
+    UnfitCheckpoint(&'static str),
     #[error(
         "the network has given up the upgrade to an account, so the books are as they were. Restore the backup from before \
          the upgrade, and see docs/gateway/upgrade.md"

@@ -99,7 +99,7 @@ mod winding_up;
 
 pub use account::{Applicant, Authority};
 pub use api::openapi;
-pub use books::{Books, Lost, Opening, Owner, Trust};
+pub use books::{Books, Lost, Opening, Owner, ShowProgress, Task, Trust};
 pub use error::{ApiError, SetupError};
 pub use keys::Keys;
 pub use model::{AuditCheck, Balance, CustomerDetails, Day, Entry, Rate, Reconciliation, check_id};

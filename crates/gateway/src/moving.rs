@@ -4,17 +4,7 @@
 use crate::SetupError;
 use crate::books::{admit, copy_owed_blocks, setup_transaction};
 use crate::config::Config;
-use crate::database::{Cell, Database, DatabaseError, Result, Session, tallies};
-
-const ROWS_AT_ONCE: u64 = 2_000;
-
-#[derive(sqlx::FromRow)]
-struct Page {
-    /// A JSON array.
-    json: String,
-    #[sqlx(try_from = "Cell")]
-    last: Option<u64>,
-}
+use crate::database::{Database, DatabaseError, Result, Session, WholeTable, tallies};
 
 /// The database at `url` must have no books.
 pub async fn move_books(config: &Config, url: &str) -> std::result::Result<(), SetupError> {
@@ -52,14 +42,7 @@ pub async fn refuse_moved_books(database: &Database) -> Result<()> {
 }
 
 async fn copy(source: &mut Session, target: &mut Session) -> Result<()> {
-    let fields =
-        r#"SELECT group_concat(printf('%Q, "%w"', name, name)) FROM pragma_table_info($1)"#;
     for tallies::Tallied(table) in tallies::tables(source, i64::MAX) {
-        let (fields,): (String,) = source.one(fields, vec![table.into()]).await?;
-        let read = format!(
-            "SELECT json_group_array(json_object({fields})) AS json, MAX(position) AS last
-             FROM (SELECT rowid AS position, * FROM {table} WHERE rowid >= $1 ORDER BY rowid LIMIT {ROWS_AT_ONCE})"
-        );
         let write = format!(
             "INSERT INTO {table} SELECT * FROM json_populate_recordset(NULL::{table}, $1::json)"
         );
@@ -67,14 +50,9 @@ async fn copy(source: &mut Session, target: &mut Session) -> Result<()> {
         target
             .execute(&format!("DELETE FROM {table}"), vec![])
             .await?;
-        let mut next = 0;
-        while let Page {
-            json,
-            last: Some(last),
-        } = source.one(&read, vec![next.into()]).await?
-        {
+        let mut whole = WholeTable::open(source, table).await?;
+        while let Some(json) = whole.next_page(source).await? {
             target.execute(&write, vec![json.as_str().into()]).await?;
-            next = last + 1;
         }
     }
     Ok(())

@@ -10,6 +10,7 @@
 //! | Each customer's unswept deposits, and what a node has at its addresses | The books have missed some money |
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -22,8 +23,8 @@ use trellis_client::{Client, ClientError};
 use trellis_ledger::accounts::Effect;
 use trellis_ledger::{AssetId, Hash, Ledger, PublicKey};
 
-use crate::books::{Books, ByAsset};
-use crate::error::{ApiError, ErrorCode};
+use crate::books::{Books, ByAsset, ShowProgress};
+use crate::error::{ApiError, ErrorCode, SetupError};
 use crate::model::{AuditCheck, Balance, Day, Difference, Positions, Reconciliation};
 
 const ACTIVE_CUSTOMERS: usize = 2_000;
@@ -64,6 +65,15 @@ pub struct Office {
 impl Office {
     pub(crate) fn new(books: Arc<Books>, nodes: Nodes) -> Office {
         Office { books, nodes }
+    }
+
+    /// Returns the new file in that `folder`.
+    pub async fn write_checkpoint(
+        &self,
+        folder: &Path,
+        show: ShowProgress<'_>,
+    ) -> Result<PathBuf, SetupError> {
+        self.books.write_checkpoint(folder, show).await
     }
 
     /// Puts what an operator is about to do in the audit log, if there is one.

@@ -5,6 +5,7 @@
 //! forged balance stays visible after later payments. The database has it under a mask that changes with each ledger. Whoever
 //! watches the row therefore learns no balance's hash, and cannot make it fit other balances without the first seed.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_books::Table;
 use trellis_books::rows::{Balance, Head};
 use trellis_ledger::encode;
@@ -15,7 +16,7 @@ use crate::keys::Keys;
 
 pub struct Checksum<'a>(pub &'a Keys);
 
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Sum {
     pub value: u128,
     /// The close time of the books whose balances it first took for right, or 0 if they had none. The mask covers it.

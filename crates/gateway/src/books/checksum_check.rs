@@ -4,11 +4,12 @@
 //! and each checksum says at which close time it was begun.
 
 use trellis_books::DAY_MS;
+use trellis_books::rows::Head;
 
-use super::checksum::Checksum;
+use super::checksum::{Checksum, Sum};
 use super::saving::lock_head;
 use super::{Books, read_head};
-use crate::database::Result;
+use crate::database::{Result, Session};
 
 const NOTE: &str = "first checksum";
 /// For this long after the first checksum, a twin of an older release may still save without one.
@@ -48,12 +49,24 @@ impl Books {
         let (checksum, mut session) = (Checksum(&self.keys), self.database.snapshot().await?);
         let head = read_head(&mut session).await?;
         Ok(match checksum.read(&mut session, &head).await? {
-            Some(sum) => {
-                !self.may_lack_checksum(sum.since_ms).await
-                    || sum.value != checksum.count(&mut session).await?
-            }
+            Some(_) => self.true_checksum(&mut session, &head).await?.is_none(),
             None => !self.may_lack_checksum(head.close_time_ms).await,
         })
+    }
+
+    /// That of the books, if they have one and all balances match it.
+    pub(super) async fn true_checksum(
+        &self,
+        session: &mut Session,
+        head: &Head,
+    ) -> Result<Option<Sum>> {
+        let checksum = Checksum(&self.keys);
+        let Some(sum) = checksum.read(session, head).await? else {
+            return Ok(None);
+        };
+        let is_true = self.may_lack_checksum(sum.since_ms).await
+            && sum.value == checksum.count(session).await?;
+        Ok(is_true.then_some(sum))
     }
 
     async fn may_lack_checksum(&self, close_time_ms: u64) -> bool {

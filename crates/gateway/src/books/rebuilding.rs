@@ -1,4 +1,4 @@
-//! Starting the books over from the account's opening.
+//! Starting the books over from the account's opening, or from a checkpoint.
 
 use trellis_books::DAY_MS;
 use trellis_books::records::BaseName;
@@ -8,7 +8,8 @@ use super::admission::salvage;
 use super::opening::found;
 use super::saving::lock_head;
 use super::tables::{self, decode};
-use super::{Books, Fork, Opening, Trust};
+use super::{Books, Checkpoint, Fork, Opening, ShowProgress, Trust};
+use crate::SetupError;
 use crate::database::{Result, Session};
 
 impl Books {
@@ -18,8 +19,15 @@ impl Books {
         found(session, &self.firm, &self.keys, &opening).await
     }
 
-    /// Forgets all that follows from ledgers. Personal details, the audit log and history from before the base stay.
-    pub(crate) async fn start_over(&self, opening: &Opening, fork: Option<Fork>) -> Result<()> {
+    /// Forgets all that follows from the ledgers after the `opening`, which may be that of a `checkpoint`. Personal details, the
+    /// audit log and history from before the base stay.
+    pub(crate) async fn start_over(
+        &self,
+        opening: &Opening,
+        fork: Option<Fork>,
+        checkpoint: Option<&Checkpoint>,
+        show: ShowProgress<'_>,
+    ) -> std::result::Result<(), SetupError> {
         let mut session = self.database.transaction().await?.without_haste().await?;
         if self.database.is_salvage() {
             salvage(&self.database, &mut session).await?;
@@ -29,6 +37,7 @@ impl Books {
         let base_ledger = base.map_or(i64::MAX.unsigned_abs(), |it| it.ledger);
         // Books that have not found their base have posted nothing yet.
         let first_day = match head.stage {
+            _ if checkpoint.is_some() => 0,
             trellis_books::rows::Stage::Live => head.carried_ms.map_or(0, |it| it / DAY_MS + 1),
             _ => i64::MAX.unsigned_abs(),
         };
@@ -39,14 +48,15 @@ impl Books {
             }
         }
         super::webhooks::keep_replays(&mut session).await?;
+        let first = checkpoint.map_or(0, |it| it.head.last.sequence + 1);
         for sql in [
             format!(
-                "DELETE FROM posted_entries WHERE ledger >= {base_ledger} AND (ledger > {base_ledger} OR kind = 'suspense')"
+                "DELETE FROM posted_entries WHERE ledger >= {first} AND ledger >= {base_ledger} AND (ledger > {base_ledger} OR kind = 'suspense')"
             ),
             format!("DELETE FROM posted_days WHERE day >= {first_day}"),
             "DELETE FROM posted_address_blocks".into(),
-            "DELETE FROM posted_events".into(),
-            "DELETE FROM posted_alarms".into(),
+            format!("DELETE FROM posted_events WHERE ledger >= {first}"),
+            format!("DELETE FROM posted_alarms WHERE ledger >= {first}"),
             "DELETE FROM posted_head".into(),
             "DELETE FROM network".into(),
             "DELETE FROM assets".into(),
@@ -57,8 +67,11 @@ impl Books {
         }
         tables::empty(&mut session).await?;
         found(&mut session, &self.firm, &self.keys, opening).await?;
+        if let Some(checkpoint) = checkpoint {
+            self.load_checkpoint(&mut session, checkpoint, show).await?;
+        }
         session.commit().await?;
-        self.bookmark().await.map(drop)
+        Ok(self.bookmark().await.map(drop)?)
     }
 
     /// The one that the books begin with, once they have found it.

@@ -567,7 +567,7 @@ async fn books_on_a_chain_that_was_given_up_stop_and_list_what_is_lost_once_rebu
 async fn start_over(books: &Books) {
     let opening = books.opening_of(&books.head().await.unwrap());
     books
-        .start_over(&opening, Some(Fork::default()))
+        .start_over(&opening, Some(Fork::default()), None, &|_, _, _| ())
         .await
         .unwrap();
 }
@@ -656,6 +656,8 @@ async fn an_erasure_that_a_rebuild_posts_covers_details_of_the_lost_ledgers(mut 
                 kept,
                 repeated: kept,
             }),
+            None,
+            &|_, _, _| (),
         )
         .await
         .unwrap();

@@ -406,7 +406,8 @@ impl Session {
                 for (source, arguments) in $sources.map_err(sqlx::Error::Encode)? {
                     let sql = AssertSqlSafe(format!("{with} ({source}) {sql}"));
                     let query = sqlx::query_as_with(sql, arguments).persistent(is_kept);
-                    let rows: Vec<T> = guarded!($link, self.time_limit, query.fetch_all($link.connection()))?;
+                    let rows: Vec<T> =
+                        guarded!($link, self.time_limit, query.fetch_all($link.connection()))?;
                     found.extend(rows);
                 }
             };

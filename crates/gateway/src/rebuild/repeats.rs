@@ -1,4 +1,4 @@
-//! Finding the appends that books have posted already, in a chain that is read from their account's opening.
+//! Finding the appends that books have posted already, in a chain that is read from their account's opening or a checkpoint.
 //!
 //! An append of a lost ledger is still valid after a restart of the network. If the new chain accepts it again, it is in a later
 //! ledger than the lost appends that followed it, and yet it is older than those.
@@ -16,8 +16,11 @@ pub struct Repeats<'a> {
 }
 
 impl<'a> Repeats<'a> {
-    pub fn new(head: &'a Head, network: Hash, lifetime_ms: u64) -> Repeats<'a> {
-        let is_remembered = head.account.iter().all(|it| it.remembers_all());
+    /// For the ledgers after those that left the books at `from`.
+    pub fn new(head: &'a Head, from: &Head, network: Hash, lifetime_ms: u64) -> Repeats<'a> {
+        let last = from.account.as_ref().and_then(|it| it.recent.back());
+        let is_remembered = (head.account.iter())
+            .all(|it| it.remembers_all() || last.is_some_and(|last| it.recent.contains(last)));
         Repeats {
             head,
             network,
