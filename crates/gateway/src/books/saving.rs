@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use tokio::task::{block_in_place, spawn_blocking};
+use tokio::task::{JoinError, block_in_place, spawn_blocking};
 use tokio::time::{Instant, sleep};
 use trellis_books::rows::Head;
 
@@ -19,8 +19,11 @@ use super::{erasures, history, tables};
 use crate::database::{Database, DatabaseError, Result, Session, tallies};
 use crate::keys::Keys;
 
-/// A transaction takes no more ledgers once it has this many rows, which is about half a second's work.
-const MOST_ROWS: usize = 50_000;
+/// A transaction takes no more ledgers once it has this many rows, which is about a second's work. The more it takes, the fewer
+/// remittances are written twice, as pending and as ended.
+const MOST_ROWS: usize = 125_000;
+/// Payments wait for SQLite's one writer.
+const MOST_SQLITE_ROWS: usize = 50_000;
 /// PostgreSQL's tallies grow only by a few rows for each connection. SQLite's are gathered in each save.
 const STEPS_IN_A_GATHERING: u64 = 256;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
@@ -65,7 +68,8 @@ impl Saver {
         let saved = self.working.lag().saved;
         let mut session = self.putting_back.begin().await?;
         let head = lock_head(&mut session).await?;
-        let taken = (self.working).with_backlog(|it| it.take_after(&head, MOST_ROWS));
+        let most_rows = session.either(MOST_ROWS, MOST_SQLITE_ROWS);
+        let taken = (self.working).with_backlog(|it| it.take_after(&head, most_rows));
         let Some((step, ledgers)) = taken else {
             drop(session);
             self.working.meet(head, saved).await;
@@ -79,8 +83,10 @@ impl Saver {
         let (saved, unsaved) = ((unsaved.step, unsaved.head.clone()), Arc::new(unsaved));
         let checksum = Checksum(&self.keys);
         let sum = checksum.read_or_begin(&mut session, &head).await?;
+        let (keys, changed) = (self.keys.clone(), unsaved.clone());
+        let sum = spawn_blocking(move || Checksum(&keys).follow(sum, &changed.changes.balances));
         self.write(&mut session, &unsaved).await?;
-        let sum = checksum.follow(sum, &unsaved.changes.balances);
+        let sum = sum.await.map_err(cut_short)?;
         checksum.write(&mut session, &unsaved.head, sum).await?;
         spawn_blocking(move || drop(unsaved));
         if !self.database.is_postgres()
@@ -138,9 +144,11 @@ async fn write_rows(session: &mut Session, unsaved: Arc<Unsaved>) -> Result<()> 
     while let Some(write) = writes.recv().await {
         write.run(session).await?;
     }
-    let cut_short =
-        |failure| DatabaseError::Unexpected(format!("a save that was cut short: {failure}"));
     encoding.await.map_err(cut_short)
+}
+
+fn cut_short(failure: JoinError) -> DatabaseError {
+    DatabaseError::Unexpected(format!("a save that was cut short: {failure}"))
 }
 
 /// Excludes other transactions that save, until this one ends.
