@@ -71,6 +71,12 @@ impl Books {
             self.load_checkpoint(&mut session, checkpoint, show).await?;
         }
         session.commit().await?;
+        if checkpoint.is_some() {
+            // Books that are live would stop at a promise of a lost ledger, as in `Unkept`. The rebuild tells of that itself.
+            let mut session = self.database.turn().await?;
+            session.execute("DELETE FROM promise", vec![]).await?;
+            session.commit().await?;
+        }
         Ok(self.bookmark().await.map(drop)?)
     }
 
