@@ -37,7 +37,10 @@ func aGatewayBelievesOnlySeals(t *trial) {
 				return body
 			}
 			reply := parse(body)
-			reply["seals"] = append([]any{}, choose(reply["seals"].([]any))...)
+			for _, kind := range []string{"seals", "early_seals"} {
+				held, _ := reply[kind].([]any)
+				reply[kind] = append([]any{}, choose(held)...)
+			}
 			return value(json.Marshal(reply))
 		}}
 	}

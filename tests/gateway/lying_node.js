@@ -19,7 +19,7 @@ const ahead = { latest: inJson(({ header }) => (header.sequence += 1_000)) };
 export const LIES = {
   ahead: { ...ahead, "sealed-accounts": inJson(({ sealed }) => (sealed.header.sequence += 1_000)) },
   slow: { ...ahead, gapMs: 3_500 },
-  "forged seals": { ...ahead, seals: inJson(({ seals }) => seals.forEach((seal) => (seal.signature = seals[0].signature))) },
+  "forged seals": { ...ahead, seals: inJson(({ seals, early_seals = [] }) => [...seals, ...early_seals].forEach((seal, _, [first]) => (seal.signature = first.signature))) },
   "other payments": { ...ahead, raw: (bytes) => Buffer.from(bytes).fill(1, bytes.length - 150, bytes.length - 149) },
 };
 

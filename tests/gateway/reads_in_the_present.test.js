@@ -21,7 +21,7 @@ before(async () => {
 after(() => site?.close());
 
 const pay = async () => assert.equal(outcome(await firm.settle("/v1/payments", { from: "ann", to: "bea", amount: "1", asset: "USD" })), "confirmed");
-const UNSEALED = { seals: (bytes) => JSON.stringify({ ...JSON.parse(bytes), seals: [] }) };
+const UNSEALED = { seals: (bytes) => JSON.stringify({ ...JSON.parse(bytes), seals: [], early_seals: [] }) };
 const claiming = (change) => ({ latest: (bytes) => JSON.stringify(JSON.parse(bytes, (name, value) => (name === "close_time_ms" ? change(value) : value))) });
 
 async function startCopy(t, folder, nodes) {

@@ -40,11 +40,18 @@ async function relay(request, reply) {
   reply.end(told);
 }
 
-const withSeals = (change) => (bytes) => JSON.stringify({ ...JSON.parse(bytes), seals: change(JSON.parse(bytes).seals) });
+/** `change` gets the seals and the early seals in one list. */
+const withSeals = (change) => (bytes) => {
+  const { seals, early_seals = [], ...rest } = JSON.parse(bytes);
+  const told = change([...early_seals.map((seal) => ({ ...seal, isEarly: true })), ...seals]);
+  const those = (early) => told.filter(({ isEarly = false }) => isEarly === early).map(({ signer, signature }) => ({ signer, signature }));
+  return JSON.stringify({ ...rest, seals: those(false), early_seals: those(true) });
+};
 const LIARS = {
   "too few seals": { seals: withSeals((seals) => seals.slice(0, 2)) },
   "one seal many times": { seals: withSeals((seals) => seals.map(() => seals[0])) },
   "forged seals": { seals: withSeals((seals) => seals.map((seal) => ({ ...seal, signature: seals[0].signature }))) },
+  "early seals as seals, and seals as early ones": { seals: withSeals((seals) => seals.map((seal) => ({ ...seal, isEarly: !seal.isEarly }))) },
   "a body that pays more": {
     raw(bytes) {
       const place = bytes.indexOf(Buffer.from(new BigUint64Array([123_456n]).buffer));
@@ -68,6 +75,27 @@ for (const [number, [name, lying]] of Object.entries(LIARS).entries()) {
     assert.equal(await eventually("it is credited", async () => (await firm.balances(`c${number}`)).USD), "1234.56");
   });
 }
+
+test("a ledger takes the gateway one request for its proof", async () => {
+  const [address, asked] = [await firm.addCustomer("counted"), []];
+  liar = { seals: (bytes) => void asked.push(JSON.parse(bytes).header.sequence) };
+  while (new Set(asked).size < 30) await firm.deposit(address, "0.01", "USD");
+  liar = {};
+  assert.ok(asked.length < 45, `it asked for ${asked}`);
+});
+
+test("a node holds a request for a proof until the ledger has closed and a quorum has signed it", async () => {
+  const [address, { api }] = [await firm.addCustomer("awaited"), network.nodes[0]];
+  const next = (await (await fetch(`${api}/v1/ledgers/latest`)).json()).header.sequence + 2;
+  const ask = async (sequence, query) => (await fetch(`${api}/v1/ledgers/${sequence}/seals?${query}`)).json();
+  assert.equal((await ask(next + 1_000, "firm=north&wait_ms=50")).code, "not_yet");
+  const asked = ask(next, "firm=north&wait_ms=60000");
+  while ((await firm.deposit(address, "0.01", "USD")).ledger < next);
+  const { header, seals, early_seals = [] } = await asked;
+  assert.equal(header.sequence, next);
+  assert.ok(new Set([...seals, ...early_seals].map(({ signer }) => signer)).size >= 3);
+  assert.equal((await ask(next, "")).early_seals, undefined);
+});
 
 test("a node's word that a payment is confirmed counts for nothing, and its key pays once when the node passes payments on again", async () => {
   await firm.addCustomer("payer", {}, { USD: "5" });

@@ -19,6 +19,8 @@ pub enum Stage {
     Decide,
     /// For each request, from then until that append has been proven and posted.
     Ledger,
+    /// For each ledger, from when a node shows it until it is downloaded and proven.
+    Proof,
     /// For each offer, until the partner has answered it.
     Offer,
     /// For each call, until the back end has answered it.
@@ -26,7 +28,7 @@ pub enum Stage {
 }
 
 /// By [`Stage`].
-const STAGES: [&str; 5] = ["read", "decide", "ledger", "offer", "webhook"];
+const STAGES: [&str; 6] = ["read", "decide", "ledger", "proof", "offer", "webhook"];
 
 pub struct Metrics {
     registry: Registry,

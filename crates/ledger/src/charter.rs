@@ -19,6 +19,8 @@ pub const NEWEST_PROTOCOL: u16 = 4;
 pub const OWN_KEYS_PROTOCOL: u16 = 3;
 /// From this version on, an append can have a [guard](crate::accounts::Step::Guard) against freezes.
 pub const GUARDS_PROTOCOL: u16 = 4;
+/// From this version on, validators send [early seals](crate::EarlySeal).
+pub const EARLY_SEALS_PROTOCOL: u16 = 4;
 /// From this version on, a rollback margin of 0 is always one that the firms have chosen.
 const CHOSEN_MARGIN_PROTOCOL: u16 = 3;
 

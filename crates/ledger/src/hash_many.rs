@@ -27,9 +27,9 @@ pub(crate) struct HashedPage {
 }
 
 impl HashedPage {
-    pub fn new(bytes: [u8; PAGE_BYTES]) -> Box<HashedPage> {
+    pub fn new(bytes: [u8; PAGE_BYTES]) -> HashedPage {
         let leaves = [None; _];
-        Box::new(HashedPage { bytes, leaves })
+        HashedPage { bytes, leaves }
     }
 
     pub fn bytes(&self) -> &[u8; PAGE_BYTES] {
@@ -109,7 +109,7 @@ mod tests {
                 *pages[draw % 21].byte_mut(draw % PAGE_BYTES) ^= 1 << (round % 8);
             }
             let whole = Vec::from_iter(pages.iter().map(|page| DOMAIN.hash(page.bytes())));
-            let mut pages = Vec::from_iter(pages.iter_mut().map(|page| &mut **page));
+            let mut pages = Vec::from_iter(&mut pages);
             assert_eq!(DOMAIN.hash_pages(&mut pages), whole);
         }
     }

@@ -18,6 +18,7 @@ mod ceilings;
 mod charter;
 mod commit;
 mod decisions;
+mod early_seal;
 mod effects;
 mod follower;
 mod freeze;
@@ -60,10 +61,11 @@ pub use applied::Applied;
 pub use batch::{Batch, BatchError, MAX_NOTICES};
 pub use ceilings::Ceilings;
 pub use charter::{
-    Charter, GUARDS_PROTOCOL, MAX_BATCH_BYTES, MAX_WINDOW, NEWEST_PROTOCOL, OWN_KEYS_PROTOCOL,
-    TooSlow,
+    Charter, EARLY_SEALS_PROTOCOL, GUARDS_PROTOCOL, MAX_BATCH_BYTES, MAX_WINDOW, NEWEST_PROTOCOL,
+    OWN_KEYS_PROTOCOL, TooSlow,
 };
 pub use commit::{Backed, Commit, CommitVote};
+pub use early_seal::EarlySeal;
 pub use freeze::{Freeze, Frozen, MAX_FROZEN_OWNERS};
 pub use genesis::{Asset, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError};
 pub use hash::{Domain, Hash};

@@ -27,6 +27,7 @@ use crate::clock::Clock;
 use crate::command::{AsOf, Command, QueuePlaces, QueuedPayment, Reply, Screened, Sought};
 use crate::inbox::{Inbox, Item};
 use crate::metrics::Metrics;
+use crate::recent_seals::RecentSeals;
 
 /// Commands that may wait for the replica at once. It also bounds how long clients can hold up a turn.
 const MAX_COMMANDS: u32 = 256;
@@ -90,6 +91,7 @@ pub(crate) struct Handle {
     inbox: Arc<Inbox>,
     commands: Arc<Semaphore>,
     view: watch::Receiver<View>,
+    recent_seals: watch::Receiver<RecentSeals>,
     /// Apart from the view, so that those who wait for it are not woken by each ledger.
     is_disk_hung: watch::Receiver<bool>,
     /// The latest ledger that the replica has shown to anyone. The [`View`] follows at once.
@@ -101,9 +103,14 @@ pub(crate) struct Handle {
 }
 
 impl Handle {
+    #[expect(
+        clippy::too_many_arguments,
+        reason = "one for each thing that the replica's thread shares"
+    )]
     pub fn new(
         inbox: Arc<Inbox>,
         view: watch::Receiver<View>,
+        recent_seals: watch::Receiver<RecentSeals>,
         is_disk_hung: watch::Receiver<bool>,
         history: Arc<dyn History>,
         metrics: Arc<Metrics>,
@@ -116,6 +123,7 @@ impl Handle {
                 (MAX_COMMANDS * LOOK_UPS_PER_COMMAND) as usize,
             )),
             view,
+            recent_seals,
             is_disk_hung,
             shown: Arc::default(),
             history,
@@ -128,6 +136,11 @@ impl Handle {
     /// Changes after each turn that changed it, and closes when the replica stops.
     pub fn view(&self) -> &watch::Receiver<View> {
         &self.view
+    }
+
+    /// Changes whenever a seal or an early seal comes.
+    pub fn recent_seals(&self) -> &watch::Receiver<RecentSeals> {
+        &self.recent_seals
     }
 
     /// The ledger that a read which begins now must reflect.

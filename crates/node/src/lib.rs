@@ -37,6 +37,7 @@ mod metrics;
 mod preparer;
 mod processors;
 mod recaller;
+mod recent_seals;
 mod reload;
 mod restore;
 mod run;

@@ -355,9 +355,11 @@ impl Node {
         let (view, viewed) = watch::channel(View::of(&replica, clock.now(), 0));
         let absences = Absences::start(clock);
         let (hung_disk, is_disk_hung) = watch::channel(false);
+        let recent_seals = watch::Sender::default();
         let handle = Handle::new(
             inbox.clone(),
             viewed,
+            recent_seals.subscribe(),
             is_disk_hung,
             history,
             metrics.clone(),
@@ -401,6 +403,7 @@ impl Node {
             history_server,
             answers,
             view,
+            recent_seals,
             metrics,
         })
     }

@@ -21,6 +21,7 @@ use crate::metrics::Metrics;
 use crate::preparer::Preparer;
 use crate::processors::Processors;
 use crate::recaller::Recaller;
+use crate::recent_seals::RecentSeals;
 use crate::safety_checker::SafetyChecker;
 use crate::watchdog::Watchdog;
 use crate::writer_threads::WriterThreads;
@@ -54,6 +55,7 @@ pub(crate) struct Turns {
     pub writers: WriterThreads,
     pub reads: HeldReads,
     pub view: watch::Sender<View>,
+    pub recent_seals: watch::Sender<RecentSeals>,
     /// Whether the replica was serving, its tip, and the absences that were cleared, in the last view that went into `reads`.
     pub last_view: Option<(bool, u64, u64)>,
     pub absences: Arc<Absences>,
@@ -241,6 +243,7 @@ impl Turns {
     fn carry_out(&mut self, effects: Vec<Effect>, now: Now) {
         self.reads.release(&self.replica);
         self.show_refusal(now);
+        let mut sealed = Vec::new();
         for effect in effects {
             match effect {
                 Effect::Send { to, message } => self.links.table.send(to, message),
@@ -257,12 +260,17 @@ impl Turns {
                     self.closed = Some(ledger);
                     self.seals_due = Some(Instant::now() + SEALS_WAIT);
                 }
+                Effect::Sealed(it) => sealed.push(it),
                 Effect::Relink(peers) => self.links.table.end_links(&peers),
                 Effect::Roster(roster) => {
                     self.checker.follow(roster.clone());
                     self.links.follow(roster)
                 }
             }
+        }
+        if !sealed.is_empty() {
+            let tip = self.replica.state().tip().sequence;
+            self.recent_seals.send_modify(|it| it.add(tip, sealed));
         }
     }
 }

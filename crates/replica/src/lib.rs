@@ -70,7 +70,7 @@ pub use governance::EditNotTaken;
 pub use interface::answer::{Answer, Progress, TryLater};
 pub use interface::config::{Config, Tuning};
 pub use interface::halt::Halt;
-pub use interface::io::{Effect, Input, Listened, SLOW_REPLY_MS};
+pub use interface::io::{Effect, Input, Listened, SLOW_REPLY_MS, Sealed};
 pub use interface::joining::Joining;
 pub use interface::status::{
     CatchUpStatus, Counters, SlotStatus, SnapshotProgress, Stage, Status, WrongClock,

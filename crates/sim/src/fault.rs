@@ -168,7 +168,10 @@ impl Topic {
             )
             | (Topic::Acknowledgements, Message::Acknowledgement(_))
             | (Topic::Proposals, Message::Proposal(_) | Message::Outline(_))
-            | (Topic::Seals, Message::Closed { .. } | Message::Seals { .. })
+            | (
+                Topic::Seals,
+                Message::Closed { .. } | Message::Seals { .. } | Message::EarlySeal { .. },
+            )
             | (Topic::RecoveryResponses, Message::RecoveryResponse(_))
             | (Topic::History, Message::HistoryReply(_)) => true,
             (Topic::CommitVotesAlone, Message::Statement(said)) => {

@@ -1,7 +1,7 @@
 //! Ledgers, the payments in them, and receipts.
 
 use serde::{Deserialize, Serialize};
-use trellis_ledger::{AssetId, Hash, Header, PaymentView, Receipt, Seal};
+use trellis_ledger::{AssetId, EarlySeal, Hash, Header, PaymentView, Receipt, Seal};
 use utoipa::ToSchema;
 
 use super::{ActionInfo, Address, Amount, OutputInfo, TransferInfo};
@@ -35,6 +35,9 @@ pub struct SealedHeader {
     pub header: Header,
     /// All that the node holds, as it received them. Check them before relying on them.
     pub seals: Vec<Seal>,
+    /// Unchecked too, and only for a request that names a `firm`. Left out if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub early_seals: Vec<EarlySeal>,
 }
 
 /// A confirmed payment, decoded.

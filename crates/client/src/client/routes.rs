@@ -212,7 +212,14 @@ impl Client {
         self.get(&format!("/v1/ledgers/{sequence}/seals")).await
     }
 
-    /// The same, and the node asks its peers for theirs, which a later request may find.
+    /// The same with early seals. The node waits up to `wait` for the ledger, and for signers that would convince `firm`.
+    pub async fn proof(&self, sequence: u64, firm: &str, wait: Duration) -> Reply<SealedHeader> {
+        let wait_ms = wait.as_millis();
+        let path = format!("/v1/ledgers/{sequence}/seals?firm={firm}&wait_ms={wait_ms}");
+        self.parse(&self.get_bytes(&path, wait).await?)
+    }
+
+    /// Like [`Client::seals`], and the node asks its peers for theirs, which a later request may find.
     pub async fn gather_seals(&self, sequence: u64) -> Reply<SealedHeader> {
         self.get(&format!("/v1/ledgers/{sequence}/seals?gather=true"))
             .await

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use trellis_client::api::SealedHeader;
 use trellis_client::{Client, ClientError};
 use trellis_ledger::trust::{self, Restarts, Roster, SealedMap};
-use trellis_ledger::{Commit, Hash, Header, Rulebook, Seal};
+use trellis_ledger::{Commit, EarlySeal, Hash, Header, Rulebook, Seal};
 
 use super::error::FollowError;
 use crate::books::Trust;
@@ -67,6 +67,11 @@ impl Chain {
 
     pub fn roster(&self) -> Arc<Roster> {
         self.reader.roster.clone()
+    }
+
+    /// The one that the reader relies on.
+    pub fn firm(&self) -> &str {
+        &self.reader.firm
     }
 
     pub fn proven(&self) -> u64 {
@@ -127,10 +132,17 @@ impl Chain {
         &mut self,
         node: &Client,
         link: Link,
-        SealedHeader { header, seals, .. }: SealedHeader,
+        SealedHeader {
+            header,
+            seals,
+            early_seals,
+            ..
+        }: SealedHeader,
     ) -> Result<bool, FollowError> {
         let proof = match header.hash() == link.hash {
-            true if self.is_convinced_by(&header, &seals) => Some((seals, Vec::new())),
+            true if self.is_convinced_by(&header, &seals, &early_seals) => {
+                Some((seals, Vec::new()))
+            }
             true => self.prove_by_commits(node, &header).await,
             false => None,
         };
@@ -198,9 +210,13 @@ impl Chain {
         Ok(sealed.rulebook)
     }
 
-    fn is_convinced_by(&self, header: &Header, seals: &[Seal]) -> bool {
+    fn is_convinced_by(&self, header: &Header, seals: &[Seal], early: &[EarlySeal]) -> bool {
         let roster = &self.reader.roster;
-        // Most polls find too few, which takes no signature checks to see.
+        if roster.proves_early(&self.reader.network, self.firm(), header, seals, early) {
+            return true;
+        }
+        // Seals alone also prove a change of the map, and count by the rules for restarts. That they are too few takes no
+        // check of signatures to see.
         let claimed = seals
             .iter()
             .filter_map(|seal| roster.validator(&seal.signer))

@@ -27,7 +27,9 @@ const BUDGET_BYTES: usize = 3 * MAX_REPLY_BYTES;
 
 pub struct Download {
     pub header: Header,
-    /// From the request for its body until the last byte.
+    /// When its body was asked for.
+    pub began: Instant,
+    /// From then until the last byte.
     pub took: Duration,
     /// Unchecked. Even a ledger that applied no payment may have ended transfers.
     body: Vec<u8>,
@@ -139,6 +141,7 @@ async fn with_body(
     drop(share.split(share.num_permits() - body.len()));
     Ok(Download {
         header,
+        began,
         took: began.elapsed(),
         body,
         share,

@@ -92,9 +92,10 @@ impl Reading {
             self.trust.clone(),
             self.config.restarts.clone(),
         );
+        let mut search = Search::new(node, &chain);
         loop {
             let first = waiting.first().await?;
-            let (mut search, began) = (Search::new(), Instant::now());
+            let began = Instant::now();
             while first > chain.proven() {
                 waiting.extend(&mut chain)?;
                 match search.round(node, &mut chain).await? {

@@ -48,9 +48,9 @@ use crate::books::{Books, Trust};
 use crate::clock::Pulse;
 use crate::config::Config;
 use crate::database::{DatabaseError, Needed};
-use crate::metrics::Metrics;
+use crate::metrics::{Metrics, Stage};
 
-/// Seals reach a node a little after it has closed a ledger.
+/// Between the rounds of a search. A node that lies, or is of an earlier version, does not hold its answers back.
 const SEALS_POLL: Duration = Duration::from_millis(10);
 /// How long after a node has shown a ledger the books should have it. It allows for the seals to cross an ocean.
 const HEAD_START: Duration = Duration::from_millis(200);
@@ -258,6 +258,7 @@ impl Follower {
     ) -> Result<Infallible, FollowError> {
         let mut rulebook = self.books.rulebook().hash();
         let (mut heads, mut posted) = (self.books.in_memory(), chain.proven());
+        let mut search = Search::new(node, chain);
         loop {
             let first = tokio::select! {
                 first = waiting.first() => first?,
@@ -265,9 +266,11 @@ impl Follower {
                 _ = heads.wait_for(|head| head.last.sequence < posted) => return Err(FollowError::Elsewhere),
             };
             if first > chain.proven() {
-                self.prove(node, chain, &mut waiting).await?;
+                self.prove(node, chain, &mut waiting, &mut search).await?;
             }
             let downloads = waiting.take_proven(chain)?;
+            (downloads.iter())
+                .for_each(|it| self.metrics.observe(Stage::Proof, it.began.elapsed()));
             let open = move || {
                 let opened = downloads.iter().map_while(|it| it.open());
                 (Vec::from_iter(opened), downloads)
@@ -310,8 +313,9 @@ impl Follower {
         node: &Client,
         chain: &mut Chain,
         waiting: &mut Waiting,
+        search: &mut Search,
     ) -> Result<(), FollowError> {
-        let (mut search, mut deadline) = (Search::new(), Instant::now() + QUIET_TIME);
+        let mut deadline = Instant::now() + QUIET_TIME;
         loop {
             waiting.extend(chain)?;
             let found = search.round(node, chain).await?;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query};
+use axum::http::StatusCode;
 use axum::routing::get;
 use borsh::BorshDeserialize;
 use trellis_client::api::{HeaderPage, SealedHeader};
@@ -55,11 +56,16 @@ impl Fixture {
             })
         };
         let seals = async move |Path::<u64>(sequence)| {
-            Json(SealedHeader {
+            let header = shown
+                .get(sequence as usize)
+                .ok_or(StatusCode::NOT_FOUND)?
+                .clone();
+            Ok::<_, StatusCode>(Json(SealedHeader {
                 as_of: tip,
-                header: shown[sequence as usize].clone(),
+                header,
                 seals: Vec::from_iter((sequence == sealed).then_some(seal)),
-            })
+                early_seals: Vec::new(),
+            }))
         };
         let router = axum::Router::new()
             .route("/v1/ledgers", get(page))
@@ -81,7 +87,7 @@ impl Fixture {
     }
 
     async fn prove(&mut self) -> u64 {
-        let mut search = Search::new();
+        let mut search = Search::new(&self.node, &self.chain);
         let found = async {
             while search.round(&self.node, &mut self.chain).await.unwrap() != Found::Proof {
                 sleep(SEALS_POLL).await;

@@ -137,15 +137,21 @@ impl Vouching {
     /// A stall can begin before the last ledgers are sealed. No gateway posts those until it ends.
     async fn lacks_only_unsealed(&self, node: &Client, newest: &Header) -> bool {
         let (books, roster) = (&self.books, self.books.roster());
-        let mut last = books.working.head().last;
+        let (mut last, firm) = (books.working.head().last, sponsor_of(books.firm()));
         while last.sequence < newest.sequence {
-            let Ok(SealedHeader { header, seals, .. }) = node.seals(last.sequence + 1).await else {
+            let asked = node.proof(last.sequence + 1, firm, Duration::ZERO);
+            let Ok(SealedHeader {
+                header,
+                seals,
+                early_seals,
+                ..
+            }) = asked.await
+            else {
                 return false;
             };
-            let sealers = roster.sealers(&books.network(), &header, &seals);
             if header.parent != last.hash
                 || header.trust_map != roster.hash()
-                || roster.convinces(sponsor_of(books.firm()), &sealers)
+                || roster.proves_early(&books.network(), firm, &header, &seals, &early_seals)
             {
                 return false;
             }

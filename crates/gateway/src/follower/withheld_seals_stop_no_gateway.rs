@@ -103,6 +103,7 @@ async fn is_followed(voters: &[SecretKey]) -> bool {
         as_of,
         header,
         seals,
+        early_seals: Vec::new(),
     };
     let is_proved = chain.prove(&node, chain.link(1).unwrap(), sealed).await;
     assert_eq!(is_proved.unwrap(), chain.roster().hash() == hash);

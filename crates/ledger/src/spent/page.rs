@@ -15,13 +15,14 @@ pub(super) const PAGE_BITS: u64 = 8 * PAGE_BYTES as u64;
 const PAGE: Domain = Domain::new("trellis/spent-page");
 const LISTED_PAGE: Domain = Domain::new("trellis/spent-listed-page");
 
+/// Copies of a state share these, until one of them spends an output here.
 #[derive(Clone)]
 enum Bits {
     Unspent,
-    Mixed(Box<HashedPage>),
+    Mixed(Arc<HashedPage>),
     Spent,
-    /// A bit for each number on the list, by rank. All other numbers are spent. States share the list.
-    Listed(Arc<List>, Box<[u8]>),
+    /// A bit for each number on the list, by rank. All other numbers are spent.
+    Listed(Arc<List>, Arc<[u8]>),
 }
 
 /// Numbers here are offsets from the page's first.
@@ -89,12 +90,15 @@ impl Page {
     /// Returns whether it was unspent.
     pub fn spend(&mut self, offset: u64) -> bool {
         if matches!(self.bits, Bits::Unspent) {
-            self.bits = Bits::Mixed(HashedPage::new([0; PAGE_BYTES]));
+            self.bits = Bits::Mixed(HashedPage::new([0; PAGE_BYTES]).into());
         }
         let (byte, bit) = match &mut self.bits {
-            Bits::Mixed(page) => (page.byte_mut(offset as usize / 8), offset as usize),
+            Bits::Mixed(page) => (
+                Arc::make_mut(page).byte_mut(offset as usize / 8),
+                offset as usize,
+            ),
             Bits::Listed(list, bytes) => match list.rank(offset) {
-                Ok(bit) => (&mut bytes[bit / 8], bit),
+                Ok(bit) => (&mut Arc::make_mut(bytes)[bit / 8], bit),
                 Err(_) => return false,
             },
             Bits::Unspent | Bits::Spent => return false,
@@ -162,7 +166,7 @@ impl Page {
     /// Does the work of [`Page::hash`] for all of these that have a bit for every number, which is quicker together.
     pub fn hash_together(pages: &mut [Page]) {
         let changed = pages.iter_mut().filter_map(|page| match &mut page.bits {
-            Bits::Mixed(bits) if page.hash.is_none() => Some((&mut **bits, &mut page.hash)),
+            Bits::Mixed(bits) if page.hash.is_none() => Some((Arc::make_mut(bits), &mut page.hash)),
             _ => None,
         });
         let (mut bits, hashes): (Vec<_>, Vec<_>) = changed.unzip();
@@ -199,9 +203,7 @@ impl BorshDeserialize for Page {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Page> {
         Ok(Page::new(match u8::deserialize_reader(reader)? {
             0 => Bits::Unspent,
-            1 => Bits::Mixed(HashedPage::new(BorshDeserialize::deserialize_reader(
-                reader,
-            )?)),
+            1 => Bits::Mixed(HashedPage::new(BorshDeserialize::deserialize_reader(reader)?).into()),
             2 => Bits::Spent,
             3 => {
                 let list = List::deserialize_reader(reader)?;

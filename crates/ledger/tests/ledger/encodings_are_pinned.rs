@@ -138,6 +138,7 @@ fn ledgers() -> Vec<Value> {
             "header": ledger.header,
             "hash": ledger.header.hash(),
             "seal_digest": ledger.header.seal_digest(&world.network),
+            "early_seal_digest": EarlySeal::digest(&world.network, &ledger.header),
             "payments": payments.map(|(id, applied)| json!({ "id": id, "applied": applied })).collect::<Vec<_>>(),
         })
     };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use trellis_client::api::ErrorCode;
 use trellis_ledger::trust::{Follower, MapChange, Roster};
 use trellis_ledger::{Header, Seal};
@@ -13,9 +13,11 @@ use trellis_quorum::{NodeId, NodeSet};
 use super::context::{Api, Context};
 use super::failure::Failure;
 use crate::command::AsOf;
+use crate::recent_seals::RecentSeals;
 
 /// How long a request waits for seals that the node has to ask its peers for.
 const SEALS_WAIT: Duration = Duration::from_secs(5);
+/// After this long it looks and asks again, even if no seals have come that would be enough.
 const SEALS_GAP: Duration = Duration::from_millis(200);
 
 /// The name of this node's firm. A node that is not in the map has none, and is convinced by any quorum.
@@ -33,7 +35,7 @@ pub(super) async fn enough_seals(
     firm: &str,
 ) -> Result<AsOf<Vec<Seal>>, Failure> {
     let is_enough = |sealers| std::future::ready(Ok(roster.convinces(firm, &sealers)));
-    gather(api, header, roster, is_enough).await
+    gather(api, header, roster, firm, is_enough).await
 }
 
 /// The same, once an honest validator must be among their signers. That needs no seal that a liar could withhold.
@@ -46,7 +48,7 @@ pub(super) async fn an_honest_seal(
         let is_enough = roster.holds_a_quorum(&sealers) || roster.cannot_all_be_lying(&sealers);
         std::future::ready(Ok(is_enough))
     };
-    gather(api, header, roster, is_enough).await
+    gather(api, header, roster, "", is_enough).await
 }
 
 /// Gives `change` the valid seals, and any commits, that prove it to `reader`, who holds the map before it. If they do not
@@ -112,33 +114,37 @@ async fn prove_to(
             Ok(found.map(|commits| *needed.lock() = commits).is_some())
         }
     };
-    change.seals = gather(api, &change.header, roster, is_enough).await?.value;
+    change.seals = gather(api, &change.header, roster, &reader.firm, is_enough)
+        .await?
+        .value;
     change.commits = std::mem::take(&mut needed.lock());
     Ok(())
 }
 
-/// The valid seals on `header` by validators of `roster`, once their signers are enough.
+/// The valid seals on `header` by validators of `roster`, once their signers are enough. Those that convince `firm` should be.
 async fn gather<F: Future<Output = Result<bool, Failure>>>(
     api: &Context,
     header: &Header,
     roster: &Arc<Roster>,
+    firm: &str,
     is_enough: impl Fn(NodeSet) -> F,
 ) -> Result<AsOf<Vec<Seal>>, Failure> {
     let (sequence, deadline) = (header.sequence, Instant::now() + SEALS_WAIT);
     let mut valid = api.verified_seals.on(sequence);
     loop {
+        let seen = api.handle.recent_seals().borrow().clone();
         let mut held = api.seals(sequence).await?;
         let mut seals = std::mem::take(&mut held.value);
         seals.retain(|seal| {
             roster.validator(&seal.signer).is_some()
                 && !valid.iter().any(|held| held.signer == seal.signer)
         });
-        let header = header.clone();
+        let (seen, sealed) = (seen.sealers_of(header, roster), header.clone());
         let check = move |api: &Api| {
             Ok(Vec::from_iter(
                 seals
                     .into_iter()
-                    .filter(|seal| seal.is_for(&api.network, &header)),
+                    .filter(|seal| seal.is_for(&api.network, &sealed)),
             ))
         };
         valid.extend(api.work(check).await?);
@@ -167,6 +173,11 @@ async fn gather<F: Future<Output = Result<bool, Failure>>>(
         {
             api.seal_requests.withdraw(sequence, now);
         }
-        sleep(SEALS_GAP).await;
+        let may_be_enough = |recent: &RecentSeals| {
+            let new = recent.sealers_of(header, roster) - seen;
+            !new.is_empty() && roster.convinces(firm, &(sealers | new))
+        };
+        let next = Instant::now() + SEALS_GAP;
+        RecentSeals::until(api.handle.recent_seals(), next, may_be_enough).await;
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Every other component reads this one through its view. Only the router changes it.
 
+mod ahead;
 mod clock;
 mod confirmations;
 mod limits;
@@ -18,6 +19,7 @@ use trellis_ledger::{
     PaymentView, Proposal, PublicKey, Rejection, Seal, State, Summary, Value,
 };
 
+use self::ahead::Ahead;
 use self::clock::LedgerClock;
 use self::confirmations::RecentConfirmations;
 use self::limits::{LAST_BYTES, MARGIN_WINDOWS, RECENT_LEDGERS, SHORTEST_LEDGER_MS};
@@ -43,6 +45,7 @@ pub(crate) struct Chain {
     network: Hash,
     history: Arc<dyn History>,
     state: State,
+    ahead: Ahead,
     /// Under the map that the open slots run under.
     membership: Membership,
     /// The map under which the tip was agreed. After a start it is the current one.
@@ -84,6 +87,7 @@ impl Chain {
             restarts,
             tip_roster: state.roster().clone(),
             basis: basis_of(&state),
+            ahead: Ahead::default(),
             last_ledgers: VecDeque::new(),
             in_flight: VecDeque::new(),
             recalled: Vec::new(),
@@ -102,8 +106,32 @@ impl Chain {
         batches: Vec<Batch>,
         checked: &[Checked],
     ) -> Result<(Ledger, Applied), StorageError> {
+        if let Some(foreseen) = self.ahead.take(proposal.value.hash()) {
+            self.state = foreseen.state;
+            return Ok((foreseen.ledger, foreseen.applied));
+        }
         self.state
             .close(proposal, batches, checked, |number| disk.output(number))
+    }
+
+    pub fn apply_ahead(
+        &mut self,
+        disk: &mut Disk,
+        proposal: Proposal,
+        batches: Vec<Batch>,
+        checked: &[Checked],
+    ) -> Result<Header, StorageError> {
+        (self.ahead).push(disk, &self.state, proposal, batches, checked)
+    }
+
+    /// Those after the tip that we have worked out, and that may never close.
+    pub fn headers_ahead(&self) -> impl Iterator<Item = &Header> {
+        self.ahead.headers()
+    }
+
+    /// What those would leave.
+    pub fn state_ahead(&self) -> &State {
+        self.ahead.state(&self.state)
     }
 
     pub fn apply_fetched(
@@ -111,6 +139,7 @@ impl Chain {
         ledger: &Ledger,
         summary: Summary,
     ) -> Result<Applied, Diverged> {
+        self.ahead.take(ledger.header.value);
         self.state.replay_with(ledger, summary)
     }
 

@@ -22,22 +22,31 @@ impl Consensus {
         to: Audience,
         message: Message,
     ) {
-        let (near, all) = (cx.membership.near_audience, cx.membership.audience);
         let voters = cx.membership.federation.voters();
         let carriers = cx.carriers();
         match to {
             Audience::Everyone => cx.broadcast(message),
             Audience::Only(nodes) => cx.send_to(nodes | carriers, message),
             Audience::Dependents if cx.membership.only_me().meets(&voters) => {
-                let at_once = near | voters | carriers;
+                let (at_once, later) = self.dependents(cx);
                 cx.send_to(at_once, message.clone());
-                cx.piggyback_to(all - at_once, message, self.piggyback_ms());
+                cx.piggyback_to(later, message, self.piggyback_ms());
             }
             Audience::Dependents => {
-                cx.send_to(near | carriers, message.clone());
+                cx.send_to(self.dependents(cx).0, message.clone());
                 let (speaking, wait_ms) = (self.speaking_voters(cx, slot), self.piggyback_ms());
                 self.far_audience.send(cx, speaking, message, wait_ms);
             }
+        }
+    }
+
+    /// Who gets our acceptances at once, and who with our next packet.
+    pub(super) fn dependents(&self, cx: &Context) -> (NodeSet, NodeSet) {
+        let (membership, voters) = (cx.membership, cx.membership.federation.voters());
+        let near = membership.near_audience | cx.carriers();
+        match membership.is_voter() {
+            true => (near | voters, membership.audience - (near | voters)),
+            false => (near, self.far_audience.nodes),
         }
     }
 

@@ -17,6 +17,7 @@ mod audience;
 mod behind;
 mod closing;
 mod congestion;
+mod early_seals;
 mod exchange;
 mod heard;
 mod host;

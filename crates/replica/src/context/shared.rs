@@ -3,7 +3,9 @@
 
 use std::sync::Arc;
 
-use trellis_ledger::{Applied, Batch, Checked, Ledger, Proposal, PublicKey, State, Summary};
+use trellis_ledger::{
+    Applied, Batch, Checked, Header, Ledger, Proposal, PublicKey, State, Summary,
+};
 
 use super::limits::{BUSY_LATENESS_US, IDLE_MS};
 use super::policies::carrying::Carrying;
@@ -147,6 +149,17 @@ impl Shared {
         let closed = self.chain.apply_agreed(disk, proposal, batches, checked)?;
         self.counters.ledgers_agreed += 1;
         Ok(closed)
+    }
+
+    /// Works out the ledger after those that [`Chain::headers_ahead`] gives.
+    pub fn apply_ahead(
+        &mut self,
+        proposal: Proposal,
+        batches: Vec<Batch>,
+        checked: &[Checked],
+    ) -> Result<Header, StorageError> {
+        let disk = &mut Disk::new(&mut *self.storage, &mut self.disk_state);
+        self.chain.apply_ahead(disk, proposal, batches, checked)
     }
 
     /// Applies a ledger that seals have proved. [`Shared::append`] must follow.

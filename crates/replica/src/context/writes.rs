@@ -100,6 +100,10 @@ impl Writes {
                     }
                 }
                 Effect::Closed(_) => self.until_published.hold(self.last, effect),
+                Effect::Sealed(it) if it.signer == *me => {
+                    self.until_published.hold(self.last, effect)
+                }
+                Effect::Sealed(_) => self.free.push(effect),
                 // History has only what is published. But after a power cut, the first write may be what brings the journal
                 // level with the seals of ours that the log has.
                 Effect::Serve { .. } if self.durable > WriteNumber(0) => self.free.push(effect),

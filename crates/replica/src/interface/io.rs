@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{Batch, Checked, Hash, Ledger, PublicKey};
+use trellis_ledger::{Batch, Checked, Hash, Ledger, PublicKey, Signature};
 
 use crate::{
     Answer, Fetched, HistoryRequest, Message, Recall, Recalled, SafetyCheck, SafetyResult,
@@ -46,6 +46,17 @@ pub struct Listened {
     pub read_ms: u64,
 }
 
+/// A validator's seal or early seal on a ledger near the tip. Its signature may be unchecked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sealed {
+    pub sequence: u64,
+    /// The header's hash.
+    pub header: Hash,
+    pub signer: PublicKey,
+    pub signature: Signature,
+    pub is_early: bool,
+}
+
 /// The replica gives an effect out only once the write that it depends on is durable.
 #[derive(Clone, Debug)]
 pub enum Effect {
@@ -77,6 +88,8 @@ pub enum Effect {
     Answers(Vec<(Hash, Answer)>),
     /// The next ledger. Clients may see it only once [`crate::Replica::is_serving`].
     Closed(Arc<Ledger>),
+    /// For the clients that wait for a proof. They may see it only once they may see its ledger.
+    Sealed(Sealed),
     /// End the links with these peers, with all that is queued on them, and make new ones.
     Relink(Vec<PublicKey>),
     /// The nodes to keep links with: first at the start, then whenever the trust map changes.

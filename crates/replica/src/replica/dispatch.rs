@@ -161,6 +161,11 @@ impl Replica {
                 self.on_seals(&from, &header, seal.as_slice())?;
             }
             Message::Seals { header, seals } => self.on_seals(&from, &header, &seals)?,
+            Message::EarlySeal {
+                sequence,
+                header,
+                signature,
+            } => seals.receive_early(cx, from, sequence, header, signature),
             Message::WantSeals(sequence) | Message::WantSeal(sequence) => {
                 match (recovery.left_out_header(cx, from, sequence), message) {
                     (Some(header), _) => seals.send_own(cx, from, header),

@@ -54,7 +54,29 @@ impl Replica {
         self.seals.save(&mut self.shared.context())?;
         self.consensus.record_tip(&self.shared.view());
         self.end_turn();
+        self.seal_early()
+    }
+
+    /// Works out the ledgers of the values that we have accepted, while the disk syncs those acceptances. The early seals wait
+    /// for the same write, and so leave in the same packets.
+    fn seal_early(&mut self) -> Result<(), Halt> {
+        while self.follows_slots()
+            && let Some(value) = self.consensus.next_to_seal_early(&self.shared.view())
+            && let Some(body) = self.availability.body_ahead(&self.shared.view(), &value)
+        {
+            let header = (self.shared).apply_ahead(body.proposal, body.batches, &body.checked)?;
+            self.consensus
+                .seal_early(&mut self.shared.context(), &header);
+            self.end_turn();
+        }
         Ok(())
+    }
+
+    /// Once seals have proved a slot's ledger we say no more in it, since that proof may have counted on us.
+    fn follows_slots(&self) -> bool {
+        self.shared.view().can_follow_slots()
+            && !self.recovery.is_replaying()
+            && self.shared.has_room_for_ledgers()
     }
 
     /// When `advance` must be called again, on the steady clock, if no input comes first.
@@ -205,11 +227,7 @@ impl Replica {
     fn step_slots(&mut self) -> Result<Option<Decided>, Halt> {
         self.availability.forget_missing(&self.shared.view());
         self.pass_on_body_events();
-        // Once seals have proved a slot's ledger we say no more in it, since that proof may have counted on us.
-        if !self.shared.view().can_follow_slots()
-            || self.recovery.is_replaying()
-            || !self.shared.has_room_for_ledgers()
-        {
+        if !self.follows_slots() {
             return Ok(None);
         }
         // We sign nothing in that slot, so it must not close by agreement: our seal would have no acceptance behind it.

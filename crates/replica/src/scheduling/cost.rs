@@ -111,7 +111,7 @@ fn tariff(message: &Message) -> (Class, u64) {
     match message {
         Statement(_) | Certificate { .. } | Closed { .. } | Pong { .. } => (Class::Votes, 0),
         Due(_) | FarBehind | CanRun(_) | Region(_) | RoundTrips(_) => (Class::Votes, 0),
-        Carrying { .. } => (Class::Votes, 0),
+        Carrying { .. } | EarlySeal { .. } => (Class::Votes, 0),
         Seals { .. } | HistoryReply(_) => (Class::Votes, 0),
         Have(batches) => (Class::Votes, batches.len() as u64 / 8),
         Acknowledgement(it) => (Class::Votes, it.batches.len() as u64 / 8),

@@ -14,13 +14,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{Hash, Header, PublicKey, Seal};
+use trellis_ledger::{Hash, Header, PublicKey, Seal, Signature};
 
 use self::limits::{RECEIPT_REQUEST_GAP_MS, SAVE_INTERVAL_MS};
 use self::map_changes::MapChanges;
 use crate::common::seal_book::{KEPT_WINDOWS, SealBook};
 use crate::context::{Class, Context, Cost, Relayed, View};
-use crate::{Evidence, Halt, Message};
+use crate::{Effect, Evidence, Halt, Message, Sealed};
 
 pub(crate) struct Seals {
     book: SealBook,
@@ -28,6 +28,11 @@ pub(crate) struct Seals {
     saved_ms: u64,
     /// When clients may next make us ask our peers for seals.
     next_receipt_request_ms: u64,
+}
+
+/// Whether clients may be waiting for its proof, now or soon.
+fn is_near_the_tip(view: &View, sequence: u64) -> bool {
+    sequence.abs_diff(view.tip()) <= view.windows(KEPT_WINDOWS)
 }
 
 /// What a seal from a peer turned out to be.
@@ -104,7 +109,36 @@ impl Seals {
         }
         self.book.insert(header, hash, *seal);
         cx.pass_on(from, &seal.signer, 0, message);
+        if is_near_the_tip(cx, header.sequence) {
+            cx.emit(Effect::Sealed(Sealed {
+                sequence: header.sequence,
+                header: hash,
+                signer: seal.signer,
+                signature: seal.signature,
+                is_early: false,
+            }));
+        }
         Received::New
+    }
+
+    /// Only clients have a use for an early seal, and they check it.
+    pub fn receive_early(
+        &self,
+        cx: &mut Context,
+        signer: PublicKey,
+        sequence: u64,
+        header: Hash,
+        signature: Signature,
+    ) {
+        if cx.roster().validator(&signer).is_some() && is_near_the_tip(cx, sequence) {
+            cx.emit(Effect::Sealed(Sealed {
+                sequence,
+                header,
+                signer,
+                signature,
+                is_early: true,
+            }));
+        }
     }
 
     /// A ledger that changes the map is sealed by the validators of the old one, and an old ledger by keys that may

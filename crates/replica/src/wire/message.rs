@@ -179,6 +179,12 @@ pub enum Message {
     Acknowledgement(Box<Acknowledgement>),
     /// Asks for batches that the receiver has acknowledged.
     WantAcknowledged(Vec<ShortHash>),
+    /// The sender's own [early seal](trellis_ledger::EarlySeal) on the header with this hash. It is never relayed.
+    EarlySeal {
+        sequence: u64,
+        header: Hash,
+        signature: Signature,
+    },
 }
 
 /// A node's word that it has installed a restart, and acts on no other.
@@ -267,7 +273,11 @@ impl Message {
         use Message::*;
         matches!(
             self,
-            Statement(_) | Certificate { .. } | Closed { .. } | Acknowledgement(_)
+            Statement(_)
+                | Certificate { .. }
+                | Closed { .. }
+                | Acknowledgement(_)
+                | EarlySeal { .. }
         ) || matches!(self, Proposal(_) | Outline(_) | Batch(_) | Forwarded(_))
     }
 

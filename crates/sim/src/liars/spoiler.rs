@@ -16,6 +16,7 @@ impl Liar for Spoiler {
         match &mut message {
             Message::Closed { seal, .. } => seal.iter_mut().for_each(spoil),
             Message::Seals { seals, .. } => seals.iter_mut().for_each(spoil),
+            Message::EarlySeal { signature, .. } => signature.0[0] ^= 1,
             Message::Statement(said) if said.statement.kind() == Kind::Attest => {
                 said.signature.0[0] ^= 1;
             }

@@ -141,10 +141,15 @@ impl Votes {
             || self.pledged.contains(&(slot, value))
     }
 
+    /// What its journal has ever held as accepted in `slot`, on any disk.
+    pub fn accepted(&self, slot: u64) -> impl Iterator<Item = Value> {
+        let signed = self.signed.get(&slot).into_iter().flatten();
+        signed.filter_map(|it| it.envelope.statement.accepted())
+    }
+
     /// Its seal has left it. That stands for an acceptance in its journal, which a crash may have kept from leaving.
     pub fn seal(&mut self, slot: u64, value: Value) {
-        let mut signed = self.signed.get(&slot).into_iter().flatten();
-        if signed.any(|it| it.envelope.statement.accepted() == Some(value)) {
+        if self.accepted(slot).any(|it| it == value) {
             self.pledge(slot, value);
         }
     }

@@ -5,6 +5,7 @@ mod amendments;
 mod attacks;
 mod capacity;
 mod checks;
+mod early_seals;
 mod edits;
 mod fairness;
 mod faults;
@@ -110,6 +111,7 @@ pub struct World {
     answers: Answers,
     steps: Steps,
     listings: Listings,
+    early_seals: early_seals::EarlySeals,
     log: EventLog,
     tally: Tally,
     /// Every message that was sent, if someone wants them.
@@ -176,6 +178,7 @@ impl World {
             held_checks: BTreeMap::new(),
             attacks: BTreeMap::new(),
             listings: Listings::default(),
+            early_seals: Default::default(),
             overheard: None,
             told: None,
             meter: None,

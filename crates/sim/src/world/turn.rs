@@ -281,6 +281,10 @@ impl World {
 
     pub(super) fn effect(&mut self, incarnation: Incarnation, effect: Effect) {
         let (at, has_hardware) = (incarnation.machine, self.capacity.is_some());
+        // It is no work, and draws nothing.
+        if let Effect::Sealed(sealed) = effect {
+            return self.early_seals.on_shown(self.now_ms, at, sealed);
+        }
         let work_ms = if has_hardware { 0 } else { self.plan.work_ms };
         let done_ms =
             self.running(at).busy_until_ms.max(self.now_ms) + self.rng.within(0..=work_ms);
@@ -332,7 +336,7 @@ impl World {
             Effect::CheckSafety(check) => self.run_safety_check(incarnation, &check),
             Effect::Relink(peers) => self.relink(at, &peers),
             Effect::Roster(roster) => self.running(at).checks.follow(roster),
-            Effect::Closed(_) => {}
+            Effect::Closed(_) | Effect::Sealed(_) => {}
         }
     }
 

@@ -94,6 +94,7 @@ impl World {
         let gates = self.held_checks.entry(at).or_default().iter_mut();
         let checks = Vec::from_iter(gates.zip(reached).flat_map(|(it, write)| it.release(write)));
         checks.into_iter().try_for_each(|it| it(self, &effects))?;
+        self.check_early_seals(at, &effects)?;
         (effects.into_iter()).for_each(|effect| self.effect(incarnation, effect));
         Ok(true)
     }

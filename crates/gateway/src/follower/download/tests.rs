@@ -21,6 +21,7 @@ impl Download {
         let body = Vec::new();
         Download {
             header,
+            began: Instant::now(),
             took: Duration::ZERO,
             body,
             share,

@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use trellis_client::api::{
     Amount, AssetTotal, HeaderPage, LedgerInfo, LedgerTotals, PACKED_CODING, PaymentInfo,
-    PaymentPage, SealedHeader,
+    PaymentPage,
 };
 use trellis_ledger::accounts::Payee;
 use trellis_ledger::trust::TrustMap;
@@ -197,44 +197,6 @@ pub(super) async fn ledger_bytes(
         Ok((coding, [(VARY, ACCEPT_ENCODING)], reply).into_response())
     })
     .await
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct SealsQuery {
-    /// Whether the node is to ask its peers for their seals too. The reply does not wait for those, so ask again.
-    gather: Option<bool>,
-}
-
-/// A header with the seals that the node holds
-#[utoipa::path(get, path = "/v1/ledgers/{sequence}/seals", tag = "ledgers", params(("sequence" = u64, Path), SealsQuery),
-    responses((status = 200, description = "The header and its seals", body = SealedHeader)))]
-pub(super) async fn seals(
-    api: Context,
-    InPath(sequence): InPath<u64>,
-    InQuery(query): InQuery<SealsQuery>,
-) -> Result<Response, Failure> {
-    let (view, gathers) = (api.served().await?, query.gather == Some(true));
-    let read = api.work(move |api| {
-        let header = api.header(&view, sequence)?;
-        let before = sequence.checked_sub(1).filter(|_| gathers);
-        let roster = before.map(|before| api.roster_after(&view, before));
-        Ok((header, roster.transpose()?))
-    });
-    let (header, roster) = read.await?;
-    if let Some(roster) = roster {
-        api.handle.request_seals(sequence, roster).await?;
-    }
-    let held = api.seals(sequence).await?;
-    let (as_of, seals) = (held.sequence, held.value);
-    api.download_json(
-        as_of,
-        &SealedHeader {
-            as_of,
-            header,
-            seals,
-        },
-    )
 }
 
 /// The trust map that a ledger left

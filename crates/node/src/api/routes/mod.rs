@@ -9,6 +9,7 @@ mod node;
 mod payments;
 mod progress;
 mod receipts;
+mod seals;
 mod statement;
 mod stream;
 mod trust;
@@ -75,7 +76,7 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(ledgers::ledger_payments))
         .routes(routes!(ledgers::ledger_totals))
         .routes(routes!(ledgers::ledger_bytes))
-        .routes(routes!(ledgers::seals))
+        .routes(routes!(seals::seals))
         .routes(routes!(ledgers::trust_map_after))
         .routes(routes!(addresses::output))
         .routes(routes!(addresses::balances))
