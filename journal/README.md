@@ -45,6 +45,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [a-full-processor-or-a-busy-moment](a-full-processor-or-a-busy-moment.md) | Late ticks slow the pace only as far as the processors have no idle time |
 | [one-pace](one-pace.md) | A network that has work always sets its own pace, and `ledger_ms` is the longest gap between ledgers. Spaced ledgers were a second protocol |
 | [late-slots-lengthen-rounds](late-slots-lengthen-rounds.md) | A round is longer by as much as earlier slots are late, in the place of three rules |
+| [early-seals](early-seals.md) | Sign the header with the acceptance, so that a gateway has its proof as the ledger closes. Three message delays are left for later |
 
 ## Batches and overload
 
