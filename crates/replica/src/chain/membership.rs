@@ -21,6 +21,8 @@ pub(crate) struct Membership {
     pub colleagues: NodeSet,
     /// The validators whose statements can matter to us.
     pub closure: NodeSet,
+    /// The nodes to whom ours can.
+    pub dependents: NodeSet,
     /// Who gets our statements in a slot that goes well: those to whom they can matter, and those whom we trust,
     /// who are the ones that we would ask after losing our disk.
     pub audience: NodeSet,
@@ -108,7 +110,7 @@ impl Membership {
         let firms: Vec<NodeSet> = (0..roster.map().firms.len())
             .map(|firm| roster.nodes_of(firm))
             .collect();
-        let (mut colleagues, mut closure, mut audience) =
+        let (mut colleagues, mut closure, mut dependents) =
             (NodeSet::EMPTY, NodeSet::EMPTY, NodeSet::EMPTY);
         let trusting_any = |trusted: NodeSet| -> NodeSet {
             let trusts = |node: &NodeId| !(fbas.quorum_set(*node).members() & trusted).is_empty();
@@ -128,10 +130,10 @@ impl Membership {
                 *count += u64::from(!(trusted & *firm).is_empty());
             }
             if me.is_some_and(|me| reached.contains(me)) {
-                audience = audience | nodes;
+                dependents = dependents | nodes;
             }
             if me.is_some_and(|me| nodes.contains(me)) {
-                (colleagues, closure, audience) = (nodes, reached, audience | trusted);
+                (colleagues, closure) = (nodes, reached);
             }
         }
         let federation = Arc::new(federation(&roster, safety_margin));
@@ -143,7 +145,8 @@ impl Membership {
             me,
             colleagues,
             closure,
-            audience,
+            dependents,
+            audience: dependents | trusted,
             near_audience,
             trusted_by,
         }

@@ -28,12 +28,12 @@ impl Consensus {
             Audience::Everyone => cx.broadcast(message),
             Audience::Only(nodes) => cx.send_to(nodes | carriers, message),
             Audience::Dependents if cx.membership.only_me().meets(&voters) => {
-                let (at_once, later) = self.dependents(cx);
+                let (at_once, later) = self.hearers(cx);
                 cx.send_to(at_once, message.clone());
                 cx.piggyback_to(later, message, self.piggyback_ms());
             }
             Audience::Dependents => {
-                cx.send_to(self.dependents(cx).0, message.clone());
+                cx.send_to(self.hearers(cx).0, message.clone());
                 let (speaking, wait_ms) = (self.speaking_voters(cx, slot), self.piggyback_ms());
                 self.far_audience.send(cx, speaking, message, wait_ms);
             }
@@ -41,7 +41,7 @@ impl Consensus {
     }
 
     /// Who gets our acceptances at once, and who with our next packet.
-    pub(super) fn dependents(&self, cx: &Context) -> (NodeSet, NodeSet) {
+    pub(super) fn hearers(&self, cx: &Context) -> (NodeSet, NodeSet) {
         let (membership, voters) = (cx.membership, cx.membership.federation.voters());
         let near = membership.near_audience | cx.carriers();
         match membership.is_voter() {

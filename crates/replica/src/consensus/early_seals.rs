@@ -24,7 +24,7 @@ impl Consensus {
         })
     }
 
-    /// To those who get our acceptances, and as soon.
+    /// As soon as our acceptances, to those whose own firm's proof it can be part of.
     pub fn seal_early(&self, cx: &mut Context, header: &Header) {
         let message = Message::EarlySeal {
             sequence: header.sequence,
@@ -34,8 +34,9 @@ impl Consensus {
         // An outdated peer would end the link, and never come to the ledger that tells it to upgrade. What a peer said that
         // it can run may have been lost, but one that keeps up is not outdated for long, and no other has a use for this.
         let outdated = cx.peers.able_to_run(1) - cx.peers.able_to_run(EARLY_SEALS_PROTOCOL);
-        let able = cx.peers.at_least(cx.tip().saturating_sub(cx.windows(2))) - outdated;
-        let (at_once, later) = self.dependents(cx);
+        let level = cx.peers.at_least(cx.tip().saturating_sub(cx.windows(2)));
+        let able = (cx.membership.dependents & level) - outdated;
+        let (at_once, later) = self.hearers(cx);
         cx.send_to(at_once & able, message.clone());
         cx.piggyback_to(later & able, message, self.piggyback_ms());
     }
