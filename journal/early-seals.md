@@ -30,6 +30,17 @@ The work comes after the turn's write is handed over, so it overlaps the sync of
 **What failed.** At first early seals went only to peers that had said that they can run protocol 4. That word is sent once, and in the simulator some links lacked it, probably since it came before
 the link was up at the other end. Six of 14 validators then waited 14 to 56 ms. They now go to all that keep up, except those that have named an earlier version.
 
+**What it costs.** Simulated nodes on 56 millicores, offered ten times their capacity, confirmed these payments a second on four seeds. The test of that asks for 2,700 on the first seed, which is within the spread even without early seals.
+
+| Early seals go to | Seeds 1 to 4 | Mean |
+| --- | --- | --- |
+| Nobody, under protocol 3 | 2,846, 3,125, 2,725, 2,903 | 2,900 |
+| All who get the acceptance | 2,678, 2,908, 3,000, 2,808 | 2,849 |
+| The same, but a late one gets no packet of its own on a busy node | The very same | 2,849 |
+| **Only the nodes that depend on the signer** | 2,784, 2,954, 2,943, 2,925 | 2,902 |
+
+So a gateway of an outer firm that reads from a top firm's node waits for its own validators' seals, as before.
+
 **What it leaves.** A receipt still has ordinary seals, so that every reader of an earlier version can check it, and waits one more message delay. In a stall a gateway may have confirmed a payment for which no node can yet give a receipt.
 
 ## Three message delays, left for later
