@@ -1,34 +1,22 @@
 //! The oracle that holds early seals to `proof/early_seals.py`, and what a scenario needs to play their reader.
 
-use std::collections::BTreeMap;
-
 use trellis_ledger::Hash;
 use trellis_replica::{Effect, Message, Sealed};
 
 use super::World;
 use crate::oracle::{Verdict, ensure};
 
-#[derive(Default)]
-pub(super) struct EarlySeals {
-    /// By sequence, the machines that have signed a header which the chain has yet to reach, and its hash.
-    unjudged: BTreeMap<u64, Vec<(usize, Hash)>>,
-    /// All that machines have had for their clients, and when, if someone wants that.
-    shown: Option<Vec<(u64, usize, Sealed)>>,
-}
-
-impl EarlySeals {
-    pub fn on_shown(&mut self, now_ms: u64, at: usize, sealed: Sealed) {
-        if let Some(shown) = &mut self.shown {
-            shown.push((now_ms, at, sealed));
-        }
-    }
-}
-
 impl World {
     /// The seals and early seals that machines have had for their clients since the last call, each with its time and
     /// machine. The first call only begins to keep them.
     pub fn take_sealed(&mut self) -> Vec<(u64, usize, Sealed)> {
-        (self.early_seals.shown.replace(Vec::new())).unwrap_or_default()
+        self.sealed.replace(Vec::new()).unwrap_or_default()
+    }
+
+    pub(super) fn show_sealed(&mut self, at: usize, sealed: Sealed) {
+        if let Some(shown) = &mut self.sealed {
+            shown.push((self.now_ms, at, sealed));
+        }
     }
 
     /// The oracles must have seen the statements that are durable by now.
@@ -48,12 +36,12 @@ impl World {
                     Consistency,
                     "it sealed ledger {sequence} early, and its journal has no acceptance in slot {gap:?}"
                 );
-                let unjudged = self.early_seals.unjudged.entry(sequence).or_default();
+                let unjudged = self.unjudged_early_seals.entry(sequence).or_default();
                 unjudged.push((at, header));
             }
         }
         let height = self.height();
-        while let Some(first) = self.early_seals.unjudged.first_entry()
+        while let Some(first) = self.unjudged_early_seals.first_entry()
             && *first.key() <= height
         {
             let (sequence, signed) = first.remove_entry();

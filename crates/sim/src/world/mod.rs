@@ -31,7 +31,7 @@ use std::sync::Arc;
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Checked, Hash, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
-use trellis_replica::{Answer, Effect, Gate, Message};
+use trellis_replica::{Answer, Effect, Gate, Message, Sealed};
 
 use crate::adversary::Attack;
 use crate::capacity::Capacity;
@@ -111,7 +111,10 @@ pub struct World {
     answers: Answers,
     steps: Steps,
     listings: Listings,
-    early_seals: early_seals::EarlySeals,
+    /// By sequence, the machines that have sealed a header early which the chain has yet to reach, and its hash.
+    unjudged_early_seals: BTreeMap<u64, Vec<(usize, Hash)>>,
+    /// The seals that machines have had for their clients, and when, if someone wants them.
+    sealed: Option<Vec<(u64, usize, Sealed)>>,
     log: EventLog,
     tally: Tally,
     /// Every message that was sent, if someone wants them.
@@ -178,7 +181,8 @@ impl World {
             held_checks: BTreeMap::new(),
             attacks: BTreeMap::new(),
             listings: Listings::default(),
-            early_seals: Default::default(),
+            unjudged_early_seals: BTreeMap::new(),
+            sealed: None,
             overheard: None,
             told: None,
             meter: None,

@@ -283,7 +283,7 @@ impl World {
         let (at, has_hardware) = (incarnation.machine, self.capacity.is_some());
         // It is no work, and draws nothing.
         if let Effect::Sealed(sealed) = effect {
-            return self.early_seals.on_shown(self.now_ms, at, sealed);
+            return self.show_sealed(at, sealed);
         }
         let work_ms = if has_hardware { 0 } else { self.plan.work_ms };
         let done_ms =
