@@ -129,3 +129,12 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="TrellisGatewayLowBalance", alertstate="firing"})
         eval_time: 25m
         exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_gateway_partner_down{firm="east", job="trellis-gateway", instance="ailing"}', values: 1x30 }
+      - { series: 'trellis_gateway_partner_down{firm="east", job="trellis-gateway", instance="well"}', values: 0x23 1 1 0x5 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisGatewayPartnerDown", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]

@@ -69,6 +69,13 @@ groups:
         annotations:
           summary: "A reload refused a file, so a token that was meant to be revoked may still work. The log says why."
 
+      - alert: TrellisGatewayPartnerDown
+        expr: trellis_gateway_partner_down == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "That partner does not answer. /v1/partners has the error."
+
       - alert: TrellisGatewayCertificateExpiring
         expr: trellis_gateway_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: { severity: ticket }

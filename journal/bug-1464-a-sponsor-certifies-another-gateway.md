@@ -10,8 +10,7 @@
 
 **The cost.** A sponsored firm that gets a new account needs a new name.
 
-**What is left.** The sponsor still wins if it comes first: before the firm's first dealing with that partner, or after the partner has restored a backup from before it. Its gateway can also name the firm's real account. It then gets no money, but can look payees up, and hear or decline offers.
-To close those, the account's own key must vouch for the gateway's, and each gateway must follow its partners' keys on the ledger. That was not built, since it changes the messages between gateways.
+**What is left.** For a firm that publishes a [card](joining.md) before its sponsor does, nothing but a denial of service: partners pin its account in their logs, and hear only the keys on its card. For any other, the sponsor still wins if it comes first: before the firm's first dealing with that partner, or after the partner has restored a backup from before it. Its gateway can also name the firm's real account. It then gets no money, but can look payees up, and hear or decline offers.
 A smaller mend was weighed: hear a sponsored firm only under the key that answers at its listed URL. It would shut out a firm whose twins are between two seeds, or that cannot be called just then, and would not stop a sponsor that has the URL.
 
-**The test.** `tests/gateway/a_sponsor_lies.test.js`. The first failed before, and the second is expected to fail.
+**The test.** `tests/gateway/a_sponsor_lies.test.js`. The first failed before, and the second is expected to fail. `tests/gateway/joining.js` has the firm with a card.

@@ -1,6 +1,6 @@
 //! The books in memory.
 
-use trellis_ledger::AssetId;
+use trellis_ledger::{AssetId, PublicKey};
 
 use crate::encoded::EncodedTable;
 use crate::records::{
@@ -9,7 +9,7 @@ use crate::records::{
 };
 use crate::rows::{
     Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits, Head, InForce,
-    Intended, Payout, PayoutPart, PayoutRow, Phone, Refused, TokenSpending, Transfer,
+    Intended, Payout, PayoutPart, PayoutRow, Phone, Refused, Taking, TokenSpending, Transfer,
 };
 use crate::table::{AnyTable, Table};
 use crate::values::{Id, Text};
@@ -114,6 +114,7 @@ tables! {
     intents: Intended,
     refusals: Refused,
     treasury_orders: TreasuryOrder,
+    takings: Taking,
 }
 
 impl Books {
@@ -227,6 +228,13 @@ impl Tables {
     pub fn policy(&mut self) -> Option<&Policy> {
         match &self.settings.get(&SettingName::Policy)?.setting {
             Setting::Policy(policy) => Some(policy),
+            _ => None,
+        }
+    }
+
+    pub fn pin(&mut self, firm: &Text) -> Option<PublicKey> {
+        match &self.settings.get(&SettingName::Pin(firm.clone()))?.setting {
+            Setting::Pin(pin) => Some(pin.account),
             _ => None,
         }
     }

@@ -10,12 +10,15 @@ use std::time::UNIX_EPOCH;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+pub use trellis_books::records::DealWith;
 use trellis_books::{Credential, Text};
 use trellis_client::restarts;
 use trellis_ledger::Hash;
+use trellis_ledger::accounts::MAX_URL_BYTES;
 use trellis_ledger::trust::Restarts;
 
 use crate::SetupError;
+use crate::card::MOST_URLS;
 use crate::database::location;
 use crate::firm_name;
 use crate::ivms101::Person;
@@ -144,7 +147,25 @@ pub struct Remittances {
     /// The only customers that this firm's fundings may credit, and its redemptions debit. No token can add one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub treasury_customers: Vec<String>,
-    /// The firms that this one deals with, and their gateways' URLs.
+    /// Where partners reach the firm's gateways. With any, it publishes them and a card on the ledger.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub urls: Vec<String>,
+    /// Whom it deals with beside its `partners`, once they have published a card.
+    #[serde(default)]
+    pub deal_with: DealWith,
+    /// Firms that it does not deal with, even if they are listed. A member's name also stands for the firms that it sponsors.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub except: BTreeSet<String>,
+    /// Lets the URLs that other firms publish lead to private addresses, as on a network that only the members share.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_private_urls: bool,
+    /// The assets that it takes, by their codes. Without any, it takes any amount of all.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub terms: BTreeMap<String, Terms>,
+    /// By partner, what differs from those.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub partner_terms: BTreeMap<String, BTreeMap<String, Terms>>,
+    /// The firms that it lists, and their gateways' URLs. One without URLs is reached at those that it has published.
     #[serde(default)]
     pub partners: BTreeMap<String, Vec<String>>,
     /// The beginnings of the phone numbers that this firm serves. Partners look up only those here.
@@ -160,12 +181,57 @@ pub struct Remittances {
     pub limits: PartnerLimits,
 }
 
+/// The most that partners may send of an asset. What is left out has no limit.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Terms {
+    pub per_payment: Option<String>,
+    pub per_partner_per_day: Option<String>,
+    /// From all partners together.
+    pub per_day: Option<String>,
+}
+
 impl Remittances {
+    /// Whether any of its partners can be reached, or told from an impostor, only by its card.
+    pub(crate) fn reads_cards(&self) -> bool {
+        let needs_one = |(firm, urls): (&String, &Vec<String>)| {
+            urls.is_empty() || firm_name::sponsor_of(firm) != firm
+        };
+        self.deal_with > DealWith::Listed || self.partners.iter().any(needs_one)
+    }
+
+    fn check_joining(&self) -> Result<(), SetupError> {
+        let refuse = |what: String| Err(SetupError::Config(what));
+        for firm in self.except.iter().chain(self.partner_terms.keys()) {
+            firm_name::check(firm).or_else(|error| refuse(error.to_string()))?;
+        }
+        let can_publish = |url: &String| {
+            (url.starts_with("https://") || url.starts_with("http://"))
+                && url.len() <= MAX_URL_BYTES
+                && (url.bytes()).all(|it| it.is_ascii_graphic() && !b"@?#".contains(&it))
+        };
+        let needs_terms = self.deal_with > DealWith::Listed || !self.partner_terms.is_empty();
+        let mut own_terms = self.partner_terms.values().flat_map(BTreeMap::values);
+        if self.urls.len() > MOST_URLS || !self.urls.iter().all(can_publish) {
+            refuse(format!(
+                "`urls` are public: give at most {MOST_URLS}, each of up to {MAX_URL_BYTES} ASCII characters, with no login and no query"
+            ))
+        } else if needs_terms && self.terms.is_empty() {
+            refuse("`deal_with` and `partner_terms` need [remittances.terms], which says what the firm takes".into())
+        } else if own_terms.any(|it| it.per_day.is_some()) {
+            refuse("`per_day` is for all partners together; in `partner_terms`, set `per_partner_per_day`".into())
+        } else {
+            Ok(())
+        }
+    }
+
     fn check_directory(&self) -> Result<(), SetupError> {
         let bounded = (self.believed_prefixes.keys()).map(|it| ("believed_prefixes", it));
         let mut named = bounded.chain(self.full_names.iter().map(|it| ("full_names", it)));
         Err(SetupError::Config(
-            match named.find(|(_, firm)| !self.partners.contains_key(*firm)) {
+            match named.find(|(_, firm)| {
+                !(self.deal_with).admits(firm, |it| self.partners.contains_key(it), |_| false)
+            }) {
                 Some((setting, firm)) => format!("`{setting}` names {firm}, which is no partner"),
                 None if self.phone_prefixes.len() > MOST_PREFIXES => {
                     format!("`phone_prefixes` has more than {MOST_PREFIXES}; give shorter ones")
@@ -464,7 +530,25 @@ impl Config {
 
     /// Whether the file lets the gateway deal with `firm`. The log must, too.
     pub(crate) fn admits(&self, firm: &str) -> bool {
-        (self.remittances.as_ref()).is_some_and(|it| it.partners.contains_key(firm))
+        self.remittances.as_ref().is_some_and(|section| {
+            let is_listed = |it: &str| section.partners.contains_key(it);
+            (section.deal_with).admits(firm, is_listed, |it| section.except.contains(it))
+                && (is_listed(firm) || self.could_meet(firm))
+        })
+    }
+
+    /// Whether `firm` can be a partner without being listed.
+    pub(crate) fn could_meet(&self, firm: &str) -> bool {
+        firm != self.firm && firm_name::check(firm).is_ok()
+    }
+
+    /// Those that the log records, if any is set.
+    pub(crate) fn joining_settings(&self) -> Option<serde_json::Value> {
+        let it = self.remittances.as_ref()?;
+        let is_set = !(it.urls.is_empty() && it.except.is_empty() && it.terms.is_empty());
+        is_set.then(|| {
+            serde_json::json!([it.urls, it.deal_with, it.except, it.terms, it.partner_terms])
+        })
     }
 
     /// For a configuration that is about to be written into `folder`.
@@ -505,7 +589,7 @@ impl Config {
         location::check(&self.database)?;
         self.remittances
             .iter()
-            .try_for_each(Remittances::check_directory)?;
+            .try_for_each(|it| it.check_directory().and(it.check_joining()))?;
         let mut names = BTreeSet::new();
         if let Some(Token { name, .. }) = self.tokens.iter().find(|it| !names.insert(&it.name)) {
             return refuse(format!("two tokens are called {name}; rename one"));
@@ -544,7 +628,7 @@ impl Config {
         let partners = self
             .remittances
             .iter()
-            .flat_map(|part| part.partners.values().flatten());
+            .flat_map(|part| part.partners.values().flatten().chain(&part.urls));
         let compliance = self.compliance.clone().unwrap_or_default();
         if compliance.screening_url.is_some() && self.webhook.is_none() {
             return refuse(
@@ -567,8 +651,7 @@ impl Config {
                 let shown = text.rsplit('@').next().and_then(|it| it.split('?').next());
                 return refuse(format!("{:?} is no URL", shown.unwrap_or_default()));
             };
-            let is_local = matches!(url.host_str(), Some("localhost" | "127.0.0.1" | "[::1]"));
-            if url.scheme() != "https" && !is_local && !self.allow_plain_http {
+            if url.scheme() != "https" && !is_local(&url) && !self.allow_plain_http {
                 return refuse(format!(
                     "{} must be https, unless allow_plain_http = true",
                     url.origin().ascii_serialization()
@@ -577,6 +660,10 @@ impl Config {
         }
         Ok(())
     }
+}
+
+pub(crate) fn is_local(url: &reqwest::Url) -> bool {
+    matches!(url.host_str(), Some("localhost" | "127.0.0.1" | "[::1]"))
 }
 
 fn default_audit_mark_file() -> PathBuf {

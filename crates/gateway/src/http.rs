@@ -135,6 +135,13 @@ fn cryptography() -> rustls::crypto::CryptoProvider {
 
 /// It follows no redirects and uses no proxy, so a body goes to the configured URL and nowhere else.
 pub fn client(roots_pem: Option<&[u8]>) -> Result<reqwest::Client, SetupError> {
+    client_with(roots_pem, |builder| builder)
+}
+
+pub fn client_with(
+    roots_pem: Option<&[u8]>,
+    adapt: impl FnOnce(reqwest::ClientBuilder) -> reqwest::ClientBuilder,
+) -> Result<reqwest::Client, SetupError> {
     let _ = cryptography().install_default();
     let unusable = |error| SetupError::Config(format!("cannot set up TLS: {error}; check ca_file"));
     let mut builder = reqwest::Client::builder()
@@ -147,7 +154,7 @@ pub fn client(roots_pem: Option<&[u8]>) -> Result<reqwest::Client, SetupError> {
         builder =
             builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(pem).map_err(unusable)?);
     }
-    builder.build().map_err(unusable)
+    adapt(builder).build().map_err(unusable)
 }
 
 /// A request's body in JSON, with a typed error if it is not.

@@ -20,6 +20,7 @@
 //! | `payouts` | Reads a payout's rows, and sends each as a payment or a remittance |
 //! | `partners` | Asks other firms' gateways, and checks who answers |
 //! | `partner_api` | Answers them, as a payee's firm and as an exchange desk |
+//! | `card` | What a gateway publishes on the ledger, so that partners find it |
 //! | `ivms101` | Describes a remittance's sender and payee, in the travel rule's standard form |
 //! | `typed` | Reads phone numbers, searches and names as people type them |
 //! | `names` | Says whether two spellings are of one name, or of one bank reference |
@@ -46,6 +47,7 @@ mod account;
 mod api;
 mod books;
 mod camt053;
+mod card;
 mod certificates;
 mod clock;
 pub mod config;
@@ -100,6 +102,7 @@ mod winding_up;
 pub use account::{Applicant, Authority};
 pub use api::openapi;
 pub use books::{Books, Lost, Opening, Owner, ShowProgress, Task, Trust};
+pub use card::claim_digest;
 pub use error::{ApiError, SetupError};
 pub use keys::Keys;
 pub use model::{AuditCheck, Balance, CustomerDetails, Day, Entry, Rate, Reconciliation, check_id};

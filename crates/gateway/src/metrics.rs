@@ -1,7 +1,9 @@
 //! What a gateway tells Prometheus. Every name begins with `trellis_gateway_`.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -9,6 +11,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
 use crate::door::DoorMetrics;
+use crate::model::Partner;
 
 /// A part of an order's way. The names say what is waited for, and not which code does it.
 #[derive(Clone, Copy)]
@@ -30,8 +33,11 @@ pub enum Stage {
 /// By [`Stage`].
 const STAGES: [&str; 6] = ["read", "decide", "ledger", "proof", "offer", "webhook"];
 
+type ByFirm = Family<[(&'static str, String); 1], Gauge>;
+
 pub struct Metrics {
     registry: Registry,
+    shown_partners: Mutex<BTreeSet<String>>,
     stage_seconds: [Histogram; STAGES.len()],
     /// By HTTP status.
     pub replies: Family<[(&'static str, u16); 1], Counter>,
@@ -49,6 +55,8 @@ pub struct Metrics {
     pub reload_failed: Gauge,
     /// By certificate.
     pub expiries: Family<[(&'static str, &'static str); 1], Gauge>,
+    partner_down: ByFirm,
+    partner_contested: ByFirm,
     pub database_up: Gauge,
     pub alarms: Gauge,
     pub low_balances: Gauge,
@@ -151,6 +159,18 @@ impl Metrics {
                 "When each certificate in use expires",
                 Family::default(),
             ),
+            partner_down: add(
+                all,
+                "partner_down",
+                "Whether the last message to each partner has failed",
+                Family::default(),
+            ),
+            partner_contested: add(
+                all,
+                "partner_contested",
+                "Sponsored partners whose names a second account claims",
+                Family::default(),
+            ),
             database_up: add(
                 all,
                 "database_up",
@@ -199,7 +219,28 @@ impl Metrics {
                 "Events not yet taken",
                 Gauge::default(),
             ),
+            shown_partners: Mutex::default(),
             registry,
+        }
+    }
+
+    pub fn show_partners(&self, partners: Vec<Partner>) {
+        let families = [&self.partner_down, &self.partner_contested];
+        let mut shown = self.shown_partners.lock();
+        let firms = BTreeSet::from_iter(partners.iter().map(|it| it.firm.clone()));
+        for gone in std::mem::replace(&mut *shown, firms).difference(&shown) {
+            for family in families {
+                family.remove(&[("firm", gone.clone())]);
+            }
+        }
+        for it in partners {
+            let (labels, states) = (
+                [("firm", it.firm)],
+                [it.down.is_some(), it.contested.is_some()],
+            );
+            for (family, is_so) in families.into_iter().zip(states) {
+                family.get_or_create(&labels).set(is_so.into());
+            }
         }
     }
 

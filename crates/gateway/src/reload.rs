@@ -17,7 +17,16 @@ use crate::metrics::Metrics;
 use crate::policy::InForce;
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
-const RELOADED_OF_REMITTANCES: [&str; 1] = ["partners"];
+const RELOADED_OF_REMITTANCES: [&str; 8] = [
+    "partners",
+    "urls",
+    "deal_with",
+    "except",
+    "allow_private_urls",
+    "terms",
+    "partner_terms",
+    "believed_prefixes",
+];
 
 pub struct Reloader {
     /// As the gateway started with it.

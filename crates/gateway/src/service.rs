@@ -31,7 +31,7 @@ use crate::metrics::Metrics;
 use crate::office::Office;
 use crate::orders::Orders;
 use crate::partner_api::{Authorizer, Desk, Issuer, PartnerServer, Payees};
-use crate::partners::{Identity, Partners};
+use crate::partners::{Cards, Contacts, Identity, Partners};
 use crate::payouts::Payouts;
 use crate::policy::InForce;
 use crate::receipts::Receipts;
@@ -266,7 +266,12 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
     if let Some(part) = &config.remittances {
         let (identity, keys) = Identity::read(&part.certificate_file, books)?;
         certificates.partner = Some(identity.clone());
-        let partners = Arc::new(Partners::new(&identity, &http, books, policy.clone()));
+        let cards = Cards::new(books, nodes, policy);
+        tasks.spawn(cards.clone().follow());
+        let contacts = Contacts::new(cards, intake, books, policy);
+        let roots = read_roots(config)?;
+        let partners = Partners::new(&identity, roots.as_deref(), contacts, books, policy.clone());
+        let partners = Arc::new(partners?);
         let payees = Arc::new(Payees::new(books, part, webhooks, partners.clone()));
         let desk = Arc::new(Desk::new(part, books.clone(), orders.clone())?);
         let authorizer = Authorizer::new(
@@ -284,7 +289,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         let prices = Arc::<KnownPrices>::default();
         tasks.spawn(prices.clone().follow(partners.clone()));
         tasks.spawn(desk.clone().show_prices());
-        let claims = Claims::new(part);
+        let claims = Claims::new(policy.clone());
         tasks.spawn(claims.clone().follow(partners.clone()));
         counterparts =
             Some(Counterparts::new(books, part, partners, payees, desk, prices, claims).await);

@@ -5,7 +5,7 @@ use super::gate;
 use super::request::{Change, Decision};
 use super::reserved::Subject;
 use crate::records::{
-    Chunk, Profile, Reason, Record, Referral, Review, ReviewState, SettingName, Verdict,
+    Chunk, Profile, Reason, Record, Referral, Review, ReviewState, Setting, SettingName, Verdict,
 };
 use crate::rows::{Address, Stage};
 
@@ -143,6 +143,13 @@ pub fn change(draft: &mut Draft, change: &Change, since: u64) -> Decided {
             let is_in_doubt = draft.books.tables.is_in_doubt(phone);
             stop_if(is_in_doubt && !may_take_phone, Decision::PhoneInDoubt)?;
             item.subjects.push(Subject::Phone(phone.clone()));
+        }
+        (_, Change::Setting(Setting::Policy(new))) => {
+            let urls = new.dealing.published();
+            let before = draft.books.tables.policy().map(|it| it.dealing.published());
+            if urls != before.unwrap_or_default() {
+                return draft.push_with_urls(item, urls);
+            }
         }
         _ => {}
     }

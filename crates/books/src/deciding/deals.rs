@@ -3,6 +3,7 @@
 use trellis_ledger::accounts::{MAX_APPEND_FREEZES, Step, Terms, Transfer};
 use trellis_ledger::{Freeze, Hash};
 
+use super::dealing;
 use super::draft::{Decided, Draft, Item, decline_if, stop_if};
 use super::gate::{self, Clearance, Passed};
 use super::grounds::check_phone;
@@ -234,8 +235,12 @@ pub fn authorize(
     if let Some(phone) = phone {
         check_phone(draft, phone, credit.as_ref().map(|it| &it.customer))?;
     }
+    (deal.partner().iter()).try_for_each(|it| dealing::check_account(draft, it, *initiator))?;
+    let taken = dealing::check_terms(draft, &deal)?;
     let passed = gate::pass(draft, deal, Clearance::of(is_screened))?;
-    record(draft, passed, Subject::Transfer(id), Some(step))
+    record(draft, passed, Subject::Transfer(id), Some(step))?;
+    (taken.into_iter()).for_each(|(budget, amount)| draft.reserved.take(budget, amount));
+    Ok(())
 }
 
 /// A transfer is authorized only once. Its id does not cover whom it credits, so the same id may come with other parts.

@@ -194,6 +194,7 @@ impl<'a> Draft<'a> {
         }: Item,
     ) -> Decided {
         self.grounds?;
+        stop_if(record.since() > self.version, Decision::Malformed)?;
         if self.version >= RecordsVersion::Two {
             record.shorten_request();
         }
@@ -231,6 +232,15 @@ impl<'a> Draft<'a> {
         self.bytes += bytes;
         self.push(second).inspect_err(|_| self.bytes -= bytes)?;
         self.records.insert(place, first);
+        Ok(())
+    }
+
+    /// The same append makes `urls` the account's.
+    pub fn push_with_urls(&mut self, item: Item, urls: Vec<String>) -> Decided {
+        let bytes = borsh::object_length(&urls).expect("counting cannot fail");
+        self.bytes += bytes;
+        self.push(item).inspect_err(|_| self.bytes -= bytes)?;
+        self.append.urls = Some(urls);
         Ok(())
     }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use trellis_ledger::{AssetId, Hash};
 
+use super::dealing::check_partner;
 use super::draft::{Decided, Draft, stop_if};
 use super::presence::Stamp;
 use super::request::{Decision, Request};
@@ -126,12 +127,6 @@ impl Grounds {
         }
         self.premises.iter().try_for_each(|it| it.check(draft))
     }
-}
-
-fn check_partner(draft: &mut Draft, firm: &Text) -> Decided {
-    draft.await_changes(&Subject::Setting(SettingName::Policy))?;
-    let is_listed = (draft.books.tables.policy()).is_some_and(|it| it.partners.contains(firm));
-    stop_if(!is_listed, Decision::Revoked)
 }
 
 impl Credential {

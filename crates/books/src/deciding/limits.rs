@@ -47,7 +47,7 @@ pub fn check_tokens_limit(draft: &mut Draft, Order { key, paid, .. }: &Order, da
 }
 
 /// `open` gives the most that open transfers have in `spent`.
-fn check(
+pub fn check(
     draft: &mut Draft,
     budget: &Budget,
     (limit, spent): (i128, i128),

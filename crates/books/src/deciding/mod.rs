@@ -7,6 +7,7 @@
 mod blocks;
 mod changes;
 mod clearing;
+mod dealing;
 mod deals;
 mod draft;
 mod flight;
@@ -251,7 +252,7 @@ fn decide(draft: &mut Draft, Asked { request, grounds }: &Asked, proven: Stamp) 
     match draft.grounds.and(decided) {
         Ok(()) => Recorded,
         // No append follows these, so not even the conflict check would tell that the books are behind.
-        Err(Declined(_) | PhoneTaken | Revoked) if !draft.is_present => Behind,
+        Err(Declined(_) | OutsideTerms(_) | PhoneTaken | Revoked) if !draft.is_present => Behind,
         Err(decision) => decision,
     }
 }
@@ -287,6 +288,7 @@ fn record(draft: &mut Draft, request: &Request) -> Decided {
         } => intents::hold(draft, placement, *lifetime_ms),
         Request::End(ending) => intents::end(draft, ending),
         Request::Treasury { order, by } => treasury::step(draft, order, by),
+        Request::Pin(pin) => dealing::pin(draft, pin),
         Request::Verdict(verdict) => changes::verdict(draft, verdict),
         Request::Change { change, since } => changes::change(draft, change, *since),
     }

@@ -4,8 +4,8 @@ use trellis_ledger::accounts::{Terms, Transfer};
 use trellis_ledger::{Hash, PublicKey, SecretKey};
 
 use crate::records::{
-    Cancellation, Chunk, Controls, Credit, Ending, Intent, Key, Order, PayoutOrder, Profile,
-    Reason, Referral, Refusal, Setting, Steering, Trade, TreasuryOrder, Verdict,
+    Breach, Cancellation, Chunk, Controls, Credit, Ending, Intent, Key, Order, PayoutOrder, Pin,
+    Profile, Reason, Referral, Refusal, Setting, Steering, Trade, TreasuryOrder, Verdict,
 };
 use crate::values::{Id, Text};
 
@@ -54,6 +54,8 @@ pub enum Request {
         lifetime_ms: u64,
     },
     End(Ending),
+    /// It is `Done` once that firm has a pin, which may be another.
+    Pin(Pin),
     /// An order's next version, and the token that asks for it, if any. It is `Other` if another has taken its place.
     Treasury {
         order: Box<TreasuryOrder>,
@@ -169,6 +171,8 @@ pub enum Decision {
     Overtaken,
     /// It has no idempotency key to record that under.
     Declined(Reason),
+    /// The firm does not take that from that partner.
+    OutsideTerms(Breach),
     /// Its parts do not add up to its transfer's moves, or no ledger could take it.
     Malformed,
 }

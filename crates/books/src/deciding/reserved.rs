@@ -36,6 +36,8 @@ pub enum Budget {
     Open(Share),
     /// It has no bound, but a fence waits until none is taken.
     PayoutRows(Id),
+    /// What a partner sends on that day, or all of them.
+    Taken(Option<Text>, AssetId, u64),
 }
 
 impl Subject {

@@ -3,7 +3,7 @@
 use trellis_ledger::PublicKey;
 
 use super::{Contradiction, Posting, require};
-use crate::records::{Controls, Profile, Setting, SettingName};
+use crate::records::{Controls, Profile, Setting};
 use crate::rows::{Address, Customer, Event, InForce};
 use crate::values::Text;
 
@@ -67,8 +67,13 @@ impl Posting<'_> {
     pub(super) fn put_setting(&mut self, setting: &Setting) {
         let present = self.tables.settings.get(&setting.name());
         if !present.is_some_and(|it| setting.is_behind(&it.setting)) {
-            if setting.name() == SettingName::Policy {
-                self.head.policy_changed = self.ledger;
+            match setting {
+                Setting::Policy(policy) => {
+                    self.head.policy_changed = self.ledger;
+                    self.begin_takings(&policy.dealing);
+                }
+                Setting::Pin(pin) => self.events.push(Event::PartnerAdded(pin.clone())),
+                _ => {}
             }
             self.tables.settings.put(InForce {
                 setting: setting.clone(),

@@ -252,6 +252,7 @@ impl Posting<'_> {
     }
 
     fn hold_for(&mut self, deal: &Deal, sign: i8) {
+        self.change_takings(deal, |it, amount| it.open += i128::from(sign) * amount);
         for (customer, money) in deal.debits() {
             self.balance(customer, money.asset).held += i128::from(sign) * i128::from(money.amount);
         }
@@ -265,6 +266,7 @@ impl Posting<'_> {
     }
 
     fn count_toward_limits(&mut self, deal: &Deal, sign: i128) {
+        self.change_takings(deal, |it, amount| it.taken.add(deal.day(), sign * amount));
         for (customer, money) in deal.spends() {
             let spent = &mut self.balance(customer, money.asset).spent;
             spent.add(deal.day(), sign * i128::from(money.amount));

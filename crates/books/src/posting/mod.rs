@@ -11,6 +11,7 @@ mod deposits;
 mod intents;
 mod payouts;
 mod reviews;
+mod takings;
 mod treasury;
 
 pub use deals::reference_within_firm;

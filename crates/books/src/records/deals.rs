@@ -334,6 +334,12 @@ impl Deal {
         sender.filter(|_| self.order.is_none())
     }
 
+    /// The partner and the money, if the firm's terms apply to it. A refund returns what the firm has sent, so they do not.
+    pub(crate) fn taken(&self) -> Option<(&Text, Money)> {
+        let credit = self.credit.as_ref().filter(|_| self.order.is_none())?;
+        matches!(credit.source, Source::Remittance { .. }).then_some((&credit.firm, credit.money))
+    }
+
     /// What it ties up while its transfer is open.
     pub fn shares(&self) -> Vec<(Share, u64)> {
         let Some(firm) = self.partner() else {

@@ -5,6 +5,7 @@
 
 mod base;
 mod customers;
+mod dealing;
 mod deals;
 mod hashes;
 mod intents;
@@ -19,6 +20,8 @@ use serde::Serialize;
 
 pub use self::base::{BaseName, Carried, Chunk};
 pub use self::customers::{Controls, Deposit, Profile, details_hash};
+pub(crate) use self::dealing::sponsor_of;
+pub use self::dealing::{AssetTerms, Breach, DealWith, Dealing, Pin};
 pub use self::deals::{
     Claim, Credit, Deal, Destination, Key, Leg, Order, Purpose, Route, Share, Source, Trade,
     net_of_moves,
@@ -83,9 +86,16 @@ impl Record {
     pub(crate) fn since(&self) -> RecordsVersion {
         match self {
             Record::Shortfall(_) => RecordsVersion::Two,
+            Record::Setting(setting) => setting.since(),
+            Record::Base(chunk) => {
+                let settings = chunk.items.iter().filter_map(|item| match item {
+                    Carried::Setting(setting) => Some(setting.since()),
+                    _ => None,
+                });
+                settings.max().unwrap_or(RecordsVersion::One)
+            }
             // No wildcard, or a new kind would change what old appends mean.
-            Record::Base(_)
-            | Record::Customer(_)
+            Record::Customer(_)
             | Record::Controls(_)
             | Record::Erasure { .. }
             | Record::Deal(_)
@@ -93,7 +103,6 @@ impl Record {
             | Record::Refusal(_)
             | Record::Referral(_)
             | Record::Verdict(_)
-            | Record::Setting(_)
             | Record::Payout(_)
             | Record::Steering(_)
             | Record::Intent(_)

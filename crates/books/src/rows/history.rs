@@ -7,7 +7,7 @@ use trellis_ledger::{AssetId, Domain, Hash, PublicKey};
 use super::head::Link;
 use super::intents::Intended;
 use super::payouts::Payout;
-use crate::records::{Controls, Cursor, Review, Threshold, TreasuryOrder};
+use crate::records::{Controls, Cursor, Pin, Review, Threshold, TreasuryOrder};
 use crate::values::{Id, Text};
 
 const EVENT: Domain = Domain::new("trellis/books-event");
@@ -92,6 +92,7 @@ pub enum Event {
         threshold: Threshold,
         balance: i128,
     },
+    PartnerAdded(Pin),
 }
 
 /// All of one ledger, so that a database writes one row for them.

@@ -17,5 +17,5 @@ pub use self::payouts::{
 };
 pub use self::tables::{
     Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits, InForce,
-    OpenDeal, Phone, Refused, Spent, TokenSpending, Transfer,
+    OpenDeal, Phone, Refused, Spent, Taking, TokenSpending, Transfer,
 };

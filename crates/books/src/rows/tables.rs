@@ -98,6 +98,31 @@ pub struct TokenSpending {
     pub spent: Spent,
 }
 
+/// What a partner has sent of an asset, or all partners have.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Taking {
+    pub partner: Option<Text>,
+    pub asset: AssetId,
+    /// Deals that were decided earlier are not counted.
+    pub since_ms: u64,
+    pub taken: Spent,
+    /// The part of that in open transfers, with any that are open from the day before.
+    #[borsh(serialize_with = "narrow::write", deserialize_with = "narrow::read")]
+    pub open: i128,
+}
+
+impl Taking {
+    pub(crate) fn new(partner: Option<Text>, asset: AssetId, since_ms: u64) -> Taking {
+        Taking {
+            partner,
+            asset,
+            since_ms,
+            taken: Spent::default(),
+            open: 0,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Answered {
     pub id: Id,
@@ -228,6 +253,7 @@ keyed! {
     TreasuryOrder: Id = |it| it.id;
     Review: Text = |it| it.id.clone();
     TokenSpending: (Text, AssetId) = |it| (it.token.clone(), it.asset);
+    Taking: (Option<Text>, AssetId) = |it| (it.partner.clone(), it.asset);
     InForce: SettingName = |it| it.setting.name();
     BaseSeen: BaseName = |it| it.base;
     ChunkSeen: (BaseName, u32) = |it| (it.base, it.index);

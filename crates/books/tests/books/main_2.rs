@@ -15,6 +15,7 @@ mod merchants;
 mod network;
 mod nothing_gets_around_the_gate;
 mod only_a_result_ends_a_transfer;
+mod partners_keep_to_the_terms;
 mod payouts_pay_each_row_once;
 mod records_are_secret_and_provable;
 mod requests_and_holds_are_paid_in_time_or_never;

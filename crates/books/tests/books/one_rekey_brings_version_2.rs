@@ -95,3 +95,18 @@ fn an_order_that_was_held_before_it_is_known_by_its_shortened_hash() {
     });
     assert_eq!(decisions, [Decision::Held, Decision::KeyReused]);
 }
+
+#[test]
+fn version_1_takes_no_pin_and_no_terms() {
+    let (mut it, mut policy) = (Scene::new(), Policy::default());
+    policy.dealing.deal_with = DealWith::Members;
+    let pin = Pin {
+        firm: text(EAST.0),
+        account: it.net.address(EAST),
+    };
+    for setting in [Setting::Policy(policy.into()), Setting::Pin(pin)] {
+        let change = Change::Setting(setting);
+        let request = it.at(NORTH).changing(change);
+        assert_eq!(it.would(NORTH, request), Decision::Malformed);
+    }
+}

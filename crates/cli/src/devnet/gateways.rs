@@ -1,4 +1,5 @@
-//! A devnet's gateways: a sender's firm, a payee's firm and an exchange desk, each with one customer.
+//! A devnet's gateways: a sender's firm, a payee's firm and an exchange desk, each with one customer. They deal with any other
+//! gateway that publishes its URLs.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -7,7 +8,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use tokio::sync::Mutex;
 use trellis_client::{Client, ClientOptions};
-use trellis_gateway::config::{CERTIFICATE, Config, Remittances, Scope, Token};
+use trellis_gateway::config::{CERTIFICATE, Config, DealWith, Remittances, Scope, Token};
 use trellis_gateway::{CustomerDetails, Operator};
 
 use super::layout::{DevNode, Devnet, POLL, Program};
@@ -102,6 +103,14 @@ pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
                 treasury_customers: vec!["float".into()],
                 reserve_customer: (place == DESK).then(|| "reserve".into()),
                 reserve_assets: Vec::new(),
+                urls: partners[firm].clone(),
+                deal_with: DealWith::All,
+                except: Default::default(),
+                allow_private_urls: true,
+                terms: ["USD", "KES"]
+                    .map(|code| (code.into(), Default::default()))
+                    .into(),
+                partner_terms: BTreeMap::new(),
                 partners: partners.clone(),
             }),
             ..Config::new(
@@ -117,6 +126,7 @@ pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
             gateway_key: gateway::create(&devnet.file(&process, ""), &config)?,
             key: format!("{}/admin/{firm}.key", devnet.dir.display()),
             days: CERTIFICATE_DAYS,
+            account: None,
             admission: 0,
             out: devnet.file(&process, CERTIFICATE),
         })?;

@@ -5,10 +5,11 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use serde::Serialize;
+use trellis_client::api::Address;
 use trellis_gateway::config::CERTIFICATE;
-use trellis_gateway::{Applicant, Authority, Certificate, firm_name};
-use trellis_ledger::Hash;
+use trellis_gateway::{Applicant, Authority, Certificate, claim_digest, firm_name};
 use trellis_ledger::accounts::{AccountOrigin, Mandate};
+use trellis_ledger::{Hash, Signature};
 
 use crate::files;
 use crate::signer::Signer;
@@ -24,6 +25,9 @@ pub struct Args {
     /// As the gateway printed it. To renew a certificate, its own `gateway_key` is enough
     #[arg(long)]
     pub gateway_key: Applicant,
+    /// The gateway's account, if it has asked for that so as to publish its URLs
+    #[arg(long, value_name = "ADDRESS")]
+    pub account: Option<Address>,
     /// The admin key of the firm, or of its sponsor
     #[arg(long, value_name = "FILE")]
     pub key: String,
@@ -42,6 +46,8 @@ struct File {
     #[serde(flatten)]
     certificate: Certificate,
     account: Option<Authority>,
+    /// That the account is this firm's, for its card.
+    claim: Option<Signature>,
 }
 
 pub fn write(args: &Args) -> Result<()> {
@@ -58,11 +64,15 @@ pub fn write(args: &Args) -> Result<()> {
         expires_ms,
     };
     let account = authority(args, &admin)?;
+    let granted = account.as_ref().map(|it| it.origin.address(&args.network));
+    let claimed = granted.or(args.account.map(|it| it.0));
+    let claim = claimed.map(|it| admin.sign(&claim_digest(&args.network, &args.firm, it)));
     files::write_json(
         &args.out,
         &File {
             certificate,
             account,
+            claim: claim.transpose()?,
         },
     )
 }

@@ -46,7 +46,7 @@ pub async fn find_payees(
     found.await.map(Json)
 }
 
-/// The firms that this one deals with, and the phone numbers that they serve
+/// The firms that this one deals with: the phone numbers that they serve, their terms, and which are down
 ///
 /// Scope: `read`.
 #[utoipa::path(get, path = "/v1/partners", tag = "remittances", params(Page),

@@ -56,6 +56,14 @@ fn partners(all: &[Partner]) -> Markup {
         @if all.is_empty() { p.verdict { "This firm has no partners." } } @else {
             (table("Partners", 3, &["Firm", "Numbers that it is asked about", "Claims that are not believed"], rows))
         }
+        @for it in all {
+            @if let Some(down) = &it.down {
+                p.verdict.bad { (it.firm) " has not answered since " (time(down.since_ms)) " UTC: " (down.error) }
+            }
+            @if it.contested.is_some() {
+                p.verdict.bad { "A second account claims to be " (it.firm) ". Tell that firm, since only its sponsor can have signed that." }
+            }
+        }
         @if all.iter().any(|it| !it.ignored_prefixes.is_empty()) {
             p { "A partner is believed for one country only, unless an operator lists its prefixes under " code { "believed_prefixes" } "." }
         }

@@ -5,8 +5,8 @@ use utoipa::ToSchema;
 use utoipa::openapi::{Components, OpenApi, Paths};
 
 use crate::model::{
-    ControlsEvent, Entry, FreezeEvent, Hold, Payment, Payout, Proposal, RemittanceProposal,
-    RequestToPay, Review, Screening, Threshold, TreasuryOrder, TreasuryStatus,
+    ControlsEvent, Entry, FreezeEvent, Hold, PartnerEvent, Payment, Payout, Proposal,
+    RemittanceProposal, RequestToPay, Review, Screening, Threshold, TreasuryOrder, TreasuryStatus,
 };
 
 const WEBHOOK: &str =
@@ -71,6 +71,7 @@ pub fn declare(document: &mut OpenApi) {
         ),
         (schema::<TreasuryOrder>(all), &TreasuryStatus::EVENTS),
         (schema::<Threshold>(all), &["balance.low"]),
+        (schema::<PartnerEvent>(all), &["partner.added"]),
         (schema::<ControlsEvent>(all), &["controls.changed"]),
         (
             schema::<FreezeEvent>(all),

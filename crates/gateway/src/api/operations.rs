@@ -81,6 +81,7 @@ pub async fn get_metrics(api: Shared, caller: Caller) -> Result<impl IntoRespons
             .get_or_create(&labels)
             .set(expires_s as i64);
     }
+    metrics.show_partners(api.remittances.partners());
     metrics.database_up.set(status.is_ok().into());
     if let Ok(status) = status {
         metrics.alarms.set(status.alarms as i64);

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use trellis_books::records::{Received, Review, Reviewed, Setting, TreasuryOrder};
 use trellis_books::rows::{
     Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits, InForce,
-    Intended, IntentState, Payout, PayoutPart, Refused, TokenSpending, Transfer,
+    Intended, IntentState, Payout, PayoutPart, Refused, Taking, TokenSpending, Transfer,
 };
 use trellis_books::{Table, Tables};
 
@@ -77,7 +77,7 @@ listed! {
         _ => Some(json!({ "ledger": it.changed, "setting": it.setting })),
     };
     // These change only together with one of the above, or with an entry.
-    Address, Balance, BaseSeen, ChunkSeen, Claimed, Deposits, PayoutPart, Received, Refused, TokenSpending, Transfer = |_| None;
+    Address, Balance, BaseSeen, ChunkSeen, Claimed, Deposits, PayoutPart, Received, Refused, Taking, TokenSpending, Transfer = |_| None;
 }
 
 /// Copies every row, and each entry that no answer tells of.

@@ -145,6 +145,7 @@ fn tables_of(event: &Event) -> &'static [&'static str] {
         Event::Intent(_) => &["posted_intents"],
         Event::Treasury(_) => &["posted_treasury_orders"],
         Event::Controls(_) | Event::Freeze { .. } | Event::LowBalance { .. } => &[],
+        Event::PartnerAdded(_) => &["posted_settings"],
     }
 }
 

@@ -32,6 +32,7 @@ const TABLES: &[(i64, &str)] = &[
         "unspared unchecked_customers erased_numbers balance_checksum",
     ),
     (1150, "partner_accounts desk_penalties"),
+    (1250, "posted_takings"),
 ];
 /// SQLite has these in files of their own.
 const BESIDE_SQLITE: [&str; 2] = ["promise", "owed_blocks"];

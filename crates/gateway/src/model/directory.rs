@@ -1,6 +1,9 @@
 //! Finding a payee by phone number, and the lists of partners, desks, assets and customers.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
+use trellis_client::api::Address;
 use utoipa::ToSchema;
 
 use crate::error::ErrorCode;
@@ -58,6 +61,38 @@ pub struct Partner {
     pub phone_prefixes: Option<Vec<String>>,
     /// What it claims beyond those. The setting `believed_prefixes` decides.
     pub ignored_prefixes: Vec<String>,
+    /// The assets that it takes from this firm, by their codes, as it said within the last 30 s. Absent if it has set no terms.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub terms: Option<BTreeMap<String, PartnerTerms>>,
+    /// Present while this gateway's last message to it has failed. It sends one at least every 30 s.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub down: Option<Outage>,
+    /// Present, and true, if a second account claims this sponsored firm's name. Only the account that was pinned is dealt with.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub contested: Option<bool>,
+}
+
+/// The most that a partner takes of an asset. Null is no limit.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct PartnerTerms {
+    pub per_payment: Option<String>,
+    /// From this firm, until midnight UTC.
+    pub per_day: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Outage {
+    pub since_ms: u64,
+    /// The last.
+    pub error: String,
+}
+
+/// A firm that was found by its card on the ledger, and is now a partner.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct PartnerEvent {
+    pub firm: String,
+    /// The account that has its name. A sponsored firm is dealt with at no other.
+    pub account: Address,
 }
 
 #[derive(Debug, Serialize, ToSchema)]

@@ -14,7 +14,6 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::replays::Heard;
 use crate::error::{ApiError, ErrorCode};
 use crate::http::{PartnerShare, REPLY_TIME};
-use crate::partners::Sessions;
 
 /// Each may have dozens of offers, which wait for the partner's earlier transfers.
 const AT_ONCE: usize = 128;
@@ -37,7 +36,6 @@ const MOST_EARNED: u32 = 32_768;
 pub struct Allowance {
     pub(super) connections: PartnerShare,
     pub(super) heard: Heard,
-    pub(super) sessions: Sessions,
     interval: Duration,
     next_turn: Mutex<Instant>,
     at_once: Semaphore,
@@ -52,7 +50,6 @@ impl Allowance {
         Allowance {
             connections: PartnerShare::new(),
             heard: Heard::default(),
-            sessions: Sessions::default(),
             interval: Duration::from_secs(1) / requests_per_s.get(),
             next_turn: Mutex::new(Instant::now()),
             at_once: Semaphore::new(AT_ONCE),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
-use trellis_books::records::Reason;
+use trellis_books::records::{Breach, Reason};
 use trellis_books::{Decision, Grounds, Id, Request};
 
 use super::authorized::Authorized;
@@ -32,7 +32,7 @@ pub struct Authorizer {
     pub(super) desk: Arc<Desk>,
     pub(super) intake: Intake,
     pub(super) authorized: Authorized,
-    partners: Arc<Partners>,
+    pub(super) partners: Arc<Partners>,
     turns: Turns,
 }
 
@@ -279,6 +279,14 @@ fn declined(decision: Decision) -> ApiError {
             ErrorCode::NoQuote.because("it cannot make this trade now")
         }
         Decision::Declined(_) => ErrorCode::Declined.because("the payee takes no remittances"),
+        // With the reason codes of ISO 20022.
+        Decision::OutsideTerms(breach) => ErrorCode::Declined.because(match breach {
+            Breach::Asset => "it does not take that asset (AM03); /v1/partners has its terms",
+            Breach::Payment => "it takes less in one payment (AM02); /v1/partners has its terms",
+            Breach::Day => {
+                "it takes no more of that asset today (AM14); its day ends at midnight UTC"
+            }
+        }),
         Decision::Malformed => {
             ErrorCode::BadRequest.because("the transfer's moves are not those of the offer")
         }

@@ -16,6 +16,7 @@ mod refunds;
 mod replays;
 mod turns;
 
+use std::borrow::Cow;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -48,8 +49,8 @@ use crate::keys::Keys;
 use crate::model::to_text;
 use crate::partners::{
     AccountTag, ByPartner, Context, Conversation, DecryptionKey, Envelope, Greeting, Identity,
-    MOST_QUESTIONS, MOST_SOUGHT, Message, PASS, PATH, Question, RECALLED_BYTES, Unreadable,
-    VERSION,
+    MOST_QUESTIONS, MOST_SOUGHT, Message, PASS, PATH, Question, RECALLED_BYTES, Sessions, Told,
+    Unreadable, VERSION, WithTerms,
 };
 use crate::policy::InForce;
 
@@ -62,6 +63,8 @@ type Json = Box<RawValue>;
 pub struct PartnerServer {
     identity: Arc<Identity>,
     partners: ByPartner<Allowance>,
+    /// Firms that share an allowance must not share these.
+    sessions: ByPartner<Sessions>,
     policy: InForce,
     key: DecryptionKey,
     greeting: Greeting,
@@ -83,6 +86,7 @@ impl PartnerServer {
         PartnerServer {
             identity,
             partners: ByPartner::new(move |_| Allowance::new(rate)),
+            sessions: ByPartner::new(|_| Sessions::default()),
             policy,
             greeting: Greeting {
                 key: key.public(),
@@ -108,9 +112,16 @@ impl PartnerServer {
     /// Raises each partner's limits by what it has paid since the last call.
     async fn credit_payments(&self) -> Reply<()> {
         let books = &self.authorizer.books;
-        let counts = self.authorizer.authorized.count_paid(books);
+        let mut counts = self.authorizer.authorized.count_paid(books);
         for (firm, paid) in &counts {
-            self.partners.of(firm).earn(*paid);
+            self.partners
+                .of(&self.policy.allowance_of(firm))
+                .earn(*paid);
+        }
+        for (firm, paid) in counts.clone() {
+            if let Cow::Owned(shared) = self.policy.allowance_of(&firm) {
+                *counts.entry(shared).or_default() += paid;
+            }
         }
         if !counts.is_empty() {
             books.note_paid(&counts).await?;
@@ -140,7 +151,9 @@ impl PartnerServer {
         if !self.policy.admits_partner(firm) {
             return Err(unlisted());
         }
-        let allowance = self.partners.of(firm);
+        let partners = &self.authorizer.partners;
+        partners.check_gateway(&envelope.certificate).await?;
+        let allowance = self.partners.of(&self.policy.allowance_of(firm));
         allowance.connections.take_in(connection);
         Ok(allowance)
     }
@@ -162,7 +175,10 @@ impl PartnerServer {
             Reply::Ok(answers)
         };
         match serde_json::from_str(message).map_err(|error| ErrorCode::BadRequest.because(error))? {
-            Message::Hello => Ok(to_json(self.greeting)),
+            Message::Hello => Ok(to_json(WithTerms {
+                greeting: &self.greeting,
+                terms: self.policy.with_dealing(|it| Told::to(firm, it)),
+            })),
             Message::Prices { since } => Ok(to_json(self.authorizer.desk.prices(since).await)),
             Message::Prefixes => Ok(to_json(&self.authorizer.payees.naming.prefixes)),
             Message::Ask(questions) => Ok(to_json(answer_all(questions, turn).await?)),
@@ -172,7 +188,7 @@ impl PartnerServer {
             }
             Message::Private(text) => {
                 let unreadable = |error: Unreadable| ErrorCode::BadRequest.because(error);
-                let heard = Conversation::hear(firm, &self.key, &allowance.sessions, &text);
+                let heard = Conversation::hear(firm, &self.key, &self.sessions.of(firm), &text);
                 let (conversation, questions) = heard.map_err(unreadable)?;
                 let answers = answer_all(questions, turn).await?;
                 Ok(to_json(conversation.reply(&answers).map_err(unreadable)?))

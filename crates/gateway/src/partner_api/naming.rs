@@ -18,12 +18,14 @@ use crate::ivms101::Person;
 use crate::model::{PayeeToken, id_or_phone, is_phone};
 use crate::partners::{ByPartner, Match};
 use crate::phone_prefix::PhonePrefix;
+use crate::policy::InForce;
 use crate::typed::masked;
 
 pub struct Naming {
     books: Arc<Books>,
     pub prefixes: Vec<PhonePrefix>,
     rations: ByPartner<Rations>,
+    policy: InForce,
     full_names: Vec<String>,
     are_names_limited: bool,
 }
@@ -35,7 +37,7 @@ struct Rations {
 }
 
 impl Naming {
-    pub fn new(books: &Arc<Books>, settings: &Remittances) -> Naming {
+    pub fn new(books: &Arc<Books>, settings: &Remittances, policy: InForce) -> Naming {
         let most_names = DailyLimit::fixed(settings.limits.names_per_day.unwrap_or(u32::MAX));
         let (keeper, most_look_ups) = (books.clone(), settings.limits.look_ups());
         let rations = move |firm: &str| Rations {
@@ -47,6 +49,7 @@ impl Naming {
             books: books.clone(),
             prefixes: settings.phone_prefixes.clone(),
             rations: ByPartner::new(rations),
+            policy,
             full_names: settings.full_names.clone(),
             are_names_limited: settings.limits.names_per_day.is_some(),
         }
@@ -197,6 +200,6 @@ impl Naming {
     }
 
     fn rations(&self, firm: &str) -> Arc<Rations> {
-        self.rations.of(firm)
+        self.rations.of(&self.policy.allowance_of(firm))
     }
 }

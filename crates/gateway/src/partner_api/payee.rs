@@ -69,6 +69,7 @@ impl Payees {
         partners: Arc<Partners>,
     ) -> Payees {
         let (keeper, limits) = (books.clone(), settings.limits.clone());
+        let naming = Naming::new(books, settings, partners.policy.clone());
         Payees {
             books: books.clone(),
             required_details: settings.required_details.clone(),
@@ -80,7 +81,7 @@ impl Payees {
                 default_desk: settings.default_desk.clone(),
             },
             offers: Offers::new(books),
-            naming: Naming::new(books, settings),
+            naming,
             warned: AtomicU64::new(0),
         }
     }

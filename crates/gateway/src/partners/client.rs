@@ -1,6 +1,6 @@
 //! Asking other firms' gateways. Each question joins the next message to its firm, and its answer is checked against it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -17,19 +17,24 @@ use trellis_books::{AUTHORIZATION_MS, Id, Text};
 use trellis_ledger::PublicKey;
 
 use super::by_partner::ByPartner;
-use super::identity::Identity;
+use super::contact::Contact;
+use super::contacts::Contacts;
+use super::health::Health;
+use super::identity::{Certificate, Identity, Impostor};
 use super::link::{Json, Link, OTHER_ACCOUNT, as_ours, unavailable};
 use super::messages::{HOLDING_TIME, MOST_QUESTIONS, Match, Question, VERSION};
 use super::offer::{Acceptance, Beneficiary, Offer};
+use super::published_urls::PublicOnly;
 use super::quote::{DeskQuote, PriceList, Wanted};
+use super::terms::Told;
 use super::treasury::{TreasuryNotice, TreasuryReport};
 use super::unpaid::release_the_unpaid;
 use crate::books::{Books, Recalled, Sought};
 use crate::door::REMITTANCES_AT_ONCE;
-use crate::error::{ApiError, ErrorCode};
-use crate::http::REPLY_TIME;
+use crate::error::{ApiError, ErrorCode, SetupError};
+use crate::http::{self, REPLY_TIME};
 use crate::ivms101::Person;
-use crate::model::{Payee, ScannedRequest, check_id, check_text, is_phone, to_text};
+use crate::model::{PartnerTerms, Payee, ScannedRequest, check_id, check_text, is_phone, to_text};
 use crate::phone_prefix::PhonePrefix;
 use crate::policy::InForce;
 use crate::typed::masked;
@@ -76,8 +81,7 @@ struct Asked {
 }
 
 struct Partner {
-    urls: Vec<String>,
-    /// The policy's version under which it was last found to be a partner, at those URLs.
+    /// The policy's version under which it was last found to be a partner, with its link's contact.
     checked: AtomicU64,
     link: Arc<Link>,
     prompt: mpsc::Sender<Asked>,
@@ -92,34 +96,42 @@ pub struct Partners {
     /// Each is made on first use, and again when it moves.
     firms: RwLock<HashMap<String, Arc<Partner>>>,
     remittances: ByPartner<Semaphore>,
+    pub health: ByPartner<Health>,
+    pub contacts: Contacts,
     first_listed: BTreeSet<String>,
     identity: Arc<Identity>,
     http: reqwest::Client,
+    /// For published URLs.
+    public_http: reqwest::Client,
     books: Arc<Books>,
-    policy: InForce,
+    pub policy: InForce,
 }
 
 impl Partners {
     pub fn new(
         identity: &Arc<Identity>,
-        http: &reqwest::Client,
+        roots_pem: Option<&[u8]>,
+        contacts: Contacts,
         books: &Arc<Books>,
         policy: InForce,
-    ) -> Partners {
-        Partners {
+    ) -> Result<Partners, SetupError> {
+        Ok(Partners {
             firms: RwLock::default(),
             remittances: ByPartner::new(|_| Semaphore::new(REMITTANCES_AT_ONCE)),
             first_listed: policy.config().partners().map(String::from).collect(),
             identity: identity.clone(),
-            http: http.clone(),
+            health: ByPartner::new(Health::new),
+            contacts,
+            http: http::client(roots_pem)?,
+            public_http: http::client_with(roots_pem, |it| it.dns_resolver(PublicOnly))?,
             books: books.clone(),
             policy,
-        }
+        })
     }
 
     /// Those that this gateway could reach. The log may have struck some.
     pub fn firms(&self) -> BTreeSet<String> {
-        self.policy.config().partners().map(String::from).collect()
+        self.contacts.firms()
     }
 
     /// Runs `work` for each of those, for as long as it is one.
@@ -160,6 +172,27 @@ impl Partners {
         Ok(firm == self.books.firm() || link.greeting().await?.version >= VERSION)
     }
 
+    /// For a gateway whose certificate holds, under a name that the policy admits.
+    pub async fn check_gateway(&self, certificate: &Certificate) -> Reply<()> {
+        let (firm, key) = (&certificate.firm, certificate.gateway_key);
+        let has_key = async || Reply::Ok(self.partner(firm).await?.link.contact.has_key(key));
+        let checked = async {
+            // It may just have published a new key.
+            Ok(has_key().await? || {
+                self.contacts.cards.fresh().await?;
+                has_key().await?
+            })
+        };
+        match checked.await {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(ErrorCode::Unauthorized.because(Impostor::NotOnCard)),
+            Err(ApiError { code: ErrorCode::UnknownFirm, .. }) => Err(ErrorCode::Unauthorized.because(format!(
+                "it does not list {firm} among its partners, and finds no card of that firm; set `urls` to publish one"
+            ))),
+            Err(error) => Err(error),
+        }
+    }
+
     /// For the account from which `firm` offers a transfer.
     pub async fn check_account(&self, firm: &str, account: PublicKey) -> Reply<()> {
         match self.partner(firm).await?.link.may_have(account).await? {
@@ -187,7 +220,18 @@ impl Partners {
     }
 
     pub async fn prefixes(&self, firm: &str) -> Reply<BTreeSet<PhonePrefix>> {
-        self.partner(firm).await?.link.prefixes().await
+        let note = |error: &ApiError| self.health.of(firm).note_failure(&error.message);
+        self.partner(firm)
+            .await
+            .inspect_err(note)?
+            .link
+            .prefixes()
+            .await
+    }
+
+    pub async fn terms(&self, firm: &str) -> Reply<Option<BTreeMap<String, PartnerTerms>>> {
+        let told = self.partner(firm).await?.link.terms().await?;
+        Ok(told.map(|it| Told::show(it, self.books.assets())))
     }
 
     pub async fn find(
@@ -215,16 +259,19 @@ impl Partners {
     }
 
     pub async fn reserve(&self, issuer: &str) -> Reply<Text> {
+        self.check_listed(issuer)?;
         let id: String = self.ask(issuer, &Question::Reserve).await?;
         let checked = check_id(&id).and_then(|()| to_text("an id", &id));
         checked.map_err(|_| unavailable(issuer, "it named no customer as its reserve"))
     }
 
     pub async fn tell_issuer(&self, issuer: &str, notice: TreasuryNotice) -> Reply<TreasuryReport> {
+        self.check_listed(issuer)?;
         self.ask(issuer, &Question::Treasury(notice)).await
     }
 
     pub async fn quote(&self, desk: &str, wanted: Wanted) -> Reply<DeskQuote> {
+        self.check_listed(desk)?;
         let quote: DeskQuote = self.ask(desk, &Question::Quote(wanted)).await?;
         let is_as_asked = quote.desk == desk && quote.is_for(wanted);
         (is_as_asked.then_some(quote)).ok_or_else(|| unavailable(desk, "it quoted another trade"))
@@ -278,6 +325,9 @@ impl Partners {
 
     /// It waits a while for a change after the ledger `since`. `None` means that the firm runs no desk.
     pub async fn prices(&self, firm: &str, since: u64) -> Reply<Option<PriceList>> {
+        if self.check_listed(firm).is_err() {
+            return Ok(None);
+        }
         self.partner(firm).await?.link.prices(since).await
     }
 
@@ -309,27 +359,44 @@ impl Partners {
         if let Some(known) = known.filter(|it| it.checked.load(Ordering::Relaxed) == version) {
             return Ok(known);
         }
-        let config = self.policy.config();
-        let urls = (config.remittances.as_ref()).and_then(|it| it.partners.get(firm));
-        let urls = self.policy.link_to(firm, urls)?;
+        let contact = self.contacts.find(firm).await?;
         let mut firms = self.firms.write();
-        let known = firms.get(firm).filter(|it| it.urls == *urls).cloned();
-        let partner = known.unwrap_or_else(|| self.connect(firm, urls));
+        let known = firms
+            .get(firm)
+            .filter(|it| it.link.contact == contact)
+            .cloned();
+        let partner = known.unwrap_or_else(|| self.connect(firm, contact));
         partner.checked.store(version, Ordering::Relaxed);
         firms.insert(firm.into(), partner.clone());
         Ok(partner)
     }
 
-    fn connect(&self, firm: &str, urls: &[String]) -> Arc<Partner> {
+    /// A desk sets the prices that customers pay, and an issuer gets the firm's money, so only an operator can choose those.
+    fn check_listed(&self, firm: &str) -> Reply<()> {
+        match self.policy.deals_with(firm) && !self.policy.lists_partner(firm) {
+            true => Err(ErrorCode::UnknownFirm.because(format!(
+                "{firm:?} is not listed under [remittances.partners], as a desk and an issuer must be"
+            ))),
+            false => Ok(()),
+        }
+    }
+
+    fn connect(&self, firm: &str, contact: Contact) -> Arc<Partner> {
+        let http = match contact.published.is_some_and(|it| !it.may_be_private) {
+            true => self.public_http.clone(),
+            false => self.http.clone(),
+        };
+        let (health, cards) = (self.health.of(firm), self.contacts.cards.clone());
         let (identity, books) = (self.identity.clone(), self.books.clone());
-        let link = Arc::new(Link::new(firm, urls, identity, self.http.clone(), books));
+        let link = Arc::new(Link::new(
+            firm, contact, health, cards, identity, http, books,
+        ));
         let [prompt, patient, again] = [PROMPT, PATIENT, PATIENT].map(|lane| {
             let (outbox, waiting) = mpsc::channel(WAITING_QUESTIONS);
             tokio::spawn(send_all(firm.into(), link.clone(), lane, waiting));
             outbox
         });
         Arc::new(Partner {
-            urls: urls.into(),
             checked: AtomicU64::default(),
             link,
             prompt,

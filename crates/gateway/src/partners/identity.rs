@@ -105,6 +105,8 @@ pub enum Impostor {
     Expired,
     #[error("the message is not signed by the certified key, or is meant for another")]
     BadSignature,
+    #[error("the certified key is not on the firm's card")]
+    NotOnCard,
     #[error("the message is more than a minute old or early; check both clocks")]
     Stale,
 }

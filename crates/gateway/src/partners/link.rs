@@ -7,16 +7,21 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use reqwest::header::CONTENT_TYPE;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::value::RawValue;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 use trellis_ledger::PublicKey;
 
+use super::cards::Cards;
+use super::contact::Contact;
+use super::health::Health;
 use super::identity::{Certificate, Context, Envelope, Identity, Impostor};
 use super::messages::{Greeting, HOLDING_TIME, LEAST_VERSION, Message, PASS, PATH};
 use super::privacy::{Asking, LastSession, Unreadable};
+use super::published_urls::describe;
 use super::quote::PriceList;
+use super::terms::{Told, WithTerms};
 use crate::books::Books;
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode};
@@ -42,7 +47,7 @@ type Reply<T> = Result<T, ApiError>;
 /// Why a URL gave no reply that the firm has signed.
 #[derive(Debug, thiserror::Error)]
 enum NoReply {
-    #[error(transparent)]
+    #[error("{}", describe(.0))]
     Unreachable(#[from] reqwest::Error),
     #[error("it turned the request away: {0}")]
     TurnedAway(#[from] ApiError),
@@ -58,6 +63,9 @@ enum NoReply {
 
 pub struct Link {
     firm: String,
+    pub contact: Contact,
+    health: Arc<Health>,
+    cards: Arc<Cards>,
     urls: Vec<String>,
     /// The URL that is tried first, until it fails or is slow.
     favourite: AtomicUsize,
@@ -91,7 +99,9 @@ struct Greeted {
 impl Link {
     pub fn new(
         firm: &str,
-        urls: &[String],
+        contact: Contact,
+        health: Arc<Health>,
+        cards: Arc<Cards>,
         identity: Arc<Identity>,
         http: reqwest::Client,
         books: Arc<Books>,
@@ -99,7 +109,10 @@ impl Link {
         let with_path = |url: &String| format!("{}{PATH}", url.trim_end_matches('/'));
         Link {
             firm: firm.into(),
-            urls: urls.iter().map(with_path).collect(),
+            urls: contact.urls.iter().map(with_path).collect(),
+            contact,
+            health,
+            cards,
             favourite: AtomicUsize::new(0),
             is_turned_away: AtomicBool::new(false),
             failures: AtomicUsize::new(0),
@@ -124,10 +137,12 @@ impl Link {
     }
 
     /// A sponsor can certify a gateway of its own under its firm's name. So that name stays with the account that first used it
-    /// (trust on first use).
+    /// (trust on first use), unless a card has settled that.
     pub async fn may_have(&self, account: PublicKey) -> Reply<bool> {
         if sponsor_of(&self.firm) == self.firm {
             return Ok(true);
+        } else if let Some(vouched) = &self.contact.vouched {
+            return Ok(vouched.account == account);
         }
         let named = account.address();
         let find = || self.books.first_account_of(&self.firm, &named);
@@ -177,6 +192,11 @@ impl Link {
 
     pub async fn prefixes(&self) -> Reply<BTreeSet<PhonePrefix>> {
         Ok(self.exchange(&Message::Prefixes, Duration::ZERO).await?.0)
+    }
+
+    pub async fn terms(&self) -> Reply<Option<Vec<Told>>> {
+        let hello = self.exchange::<WithTerms<IgnoredAny>>(&Message::Hello, Duration::ZERO);
+        Ok(hello.await?.0.terms)
     }
 
     /// The partner may hold the message for as long as `holding`.
@@ -232,7 +252,7 @@ impl Link {
         holding: Duration,
     ) -> Reply<(T, Certificate)> {
         let first = self.favourite.load(Ordering::Relaxed);
-        let (mut trouble, mut is_turned_away) = ("it has no URL".to_owned(), true);
+        let (mut trouble, mut is_turned_away) = (None, true);
         for place in (first..self.urls.len()).chain(0..first) {
             // Two URLs may lead to one gateway, which takes each envelope once.
             let envelope = (self.identity).seal(Context::RequestTo(&self.firm), message, now_ms());
@@ -247,9 +267,10 @@ impl Link {
                 Err(_) => posted.await,
             };
             is_turned_away &= matches!(&outcome, Err(NoReply::TurnedAway(it)) if it.code == ErrorCode::Unauthorized);
-            trouble = match outcome {
+            trouble = Some(match outcome {
                 Ok((Ok(reply), certificate)) => {
                     self.is_turned_away.store(false, Ordering::Relaxed);
+                    self.health.note_answer();
                     return Ok((reply, certificate));
                 }
                 Ok((Err(error), _)) => {
@@ -259,13 +280,18 @@ impl Link {
                     error.message
                 }
                 Err(error) => error.to_string(),
-            };
+            });
             if matches!(message, Message::Ask(_) | Message::Private(_)) {
                 self.failures.fetch_add(1, Ordering::Relaxed);
             }
         }
         self.is_turned_away.store(is_turned_away, Ordering::Relaxed);
-        Err(unavailable(&self.firm, &trouble))
+        let trouble = trouble.as_ref().unwrap_or(&self.contact.why_no_url);
+        self.health.note_failure(trouble);
+        if self.contact.may_change() {
+            self.cards.doubt();
+        }
+        Err(unavailable(&self.firm, trouble))
     }
 
     fn pass(&self) -> String {
@@ -308,6 +334,8 @@ impl Link {
         (self.identity).verify(&reply, context, self.books.roster().map(), now_ms())?;
         if reply.certificate.firm != self.firm {
             return Err(NoReply::OtherFirm(reply.certificate.firm));
+        } else if !self.contact.has_key(reply.certificate.gateway_key) {
+            return Err(Impostor::NotOnCard.into());
         }
         Ok((serde_json::from_str(&reply.message)?, reply.certificate))
     }

@@ -3,7 +3,7 @@
 //! | the sender's gateway | to | which |
 //! | --- | --- | --- |
 //! | keeps a request for prices open | each desk | answers it as soon as a price changes |
-//! | asks every 30 s which phone prefixes it serves | each partner | lists them |
+//! | asks every 30 s which phone prefixes it serves, and for its terms | each partner | lists them |
 //! | looks a phone number up | those that serve it | each give a masked name and a token, or nothing |
 //! | initiates a transfer, and at the same moment offers it | the desk, and the payee's firm | each authorize it, or decline |
 //! | asks who the payee is, if it has not been told | the payee's firm | answers once it has been paid |
@@ -13,19 +13,27 @@
 //! partner at one moment travel in one message, under one signature.
 
 mod by_partner;
+mod cards;
 mod client;
+mod contact;
+mod contacts;
+mod health;
 mod identity;
 mod link;
 mod messages;
 mod offer;
 mod privacy;
+mod published_urls;
 mod quote;
 mod session;
+mod terms;
 mod treasury;
 mod unpaid;
 
 pub use self::by_partner::ByPartner;
+pub use self::cards::Cards;
 pub use self::client::Partners;
+pub use self::contacts::Contacts;
 pub use self::identity::{Certificate, Context, Envelope, Identity, Impostor, MAX_AGE_MS};
 pub use self::link::unavailable;
 pub use self::messages::{
@@ -36,4 +44,5 @@ pub use self::offer::{Acceptance, AccountTag, Announcement, Beneficiary, Offer, 
 pub use self::privacy::{Conversation, DecryptionKey, Unreadable};
 pub use self::quote::{DeskQuote, PriceList, Wanted};
 pub use self::session::Sessions;
+pub use self::terms::{Told, WithTerms};
 pub use self::treasury::{BANK_REFERENCE, TREASURY_ORDER, TreasuryNotice, TreasuryReport};

@@ -170,7 +170,7 @@ impl Payouts {
             .iter()
             .map(|(firm, row)| (firm, format!("row {row}")));
         let mut firms = payees.chain(file.terms.desk.iter().map(|it| (it, "desk".into())));
-        match firms.find(|(it, _)| *it != self.books.firm() && !self.policy.lists_partner(it)) {
+        match firms.find(|(it, _)| *it != self.books.firm() && !self.policy.deals_with(it)) {
             Some((firm, place)) => Err(ErrorCode::BadRequest.because(format!(
                 "{place}: {firm:?} is not among this gateway's partners"
             ))),

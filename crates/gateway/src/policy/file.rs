@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 
 use serde_json::json;
 use trellis_books::records::{Grant, Policy, Rules};
-use trellis_books::{Id, Money, Text};
+use trellis_books::{Id, Money};
 use trellis_ledger::{Hash, encode};
 
+use super::dealing::{self, name};
 use super::numbering::Numbering;
 use crate::config::{Config, Fingerprint, Token};
 use crate::error::SetupError;
@@ -136,11 +137,13 @@ impl File<'_> {
 
     /// New or restored books may yet have to learn of it.
     pub fn unknown_asset(&self, assets: &Assets) -> Option<&String> {
-        let rules = self.config.compliance.as_ref()?;
-        let lists = [&rules.approval_above, &rules.customer_daily_limits].into_iter();
-        let mut codes = lists
-            .chain(rules.token_daily_limits.values())
-            .flat_map(Amounts::keys);
+        let rules = self.config.compliance.iter().flat_map(|rules| {
+            let lists = [&rules.approval_above, &rules.customer_daily_limits].into_iter();
+            (lists.chain(rules.token_daily_limits.values())).flat_map(Amounts::keys)
+        });
+        let terms = self.config.remittances.iter();
+        let terms = terms.flat_map(|it| it.partner_terms.values().chain([&it.terms]));
+        let mut codes = rules.chain(terms.flat_map(BTreeMap::keys));
         codes.find(|code| assets.id(code).is_err())
     }
 
@@ -175,6 +178,7 @@ impl File<'_> {
             tokens: Result::from_iter(self.config.tokens.iter().map(grant))?,
             rules: rules.transpose()?,
             partners: Result::from_iter(self.config.partners().map(name))?,
+            dealing: dealing::of(self.config, assets)?,
             revision,
             digest: self.digest(),
             modified_ms: self.config.modified_ms,
@@ -192,7 +196,14 @@ impl File<'_> {
             let limits = (&it.customer_daily_limits, &it.token_daily_limits);
             (it.screening_url.is_some(), &it.approval_above, limits)
         });
-        let terms = json!([tokens, rules, Vec::from_iter(config.partners())]);
+        let mut parts = vec![
+            json!(tokens),
+            json!(rules),
+            json!(Vec::from_iter(config.partners())),
+        ];
+        // A file without those keeps the digest that earlier releases recorded.
+        parts.extend(config.joining_settings());
+        let terms = json!(parts);
         Id::of(self.keys.tag("policy", terms.to_string().as_bytes()))
     }
 
@@ -210,10 +221,6 @@ fn fingerprint(keys: &Keys, digest: Id, revision: u64) -> Fingerprint {
 
 pub fn hash_of_token(keys: &Keys, sha256: Hash) -> Hash {
     keys.tag("token", &sha256.0)
-}
-
-fn name(text: &str) -> Result<Text, SetupError> {
-    Text::new(text).map_err(|error| SetupError::Config(format!("{text:?}: {error}")))
 }
 
 fn amounts(amounts: &Amounts, assets: &Assets) -> Result<Vec<Money>, SetupError> {

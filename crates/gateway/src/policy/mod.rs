@@ -1,6 +1,7 @@
 //! The tokens, rules and partners that are in force. The log says which those are, so no older file or backup can bring
 //! one back. A start or a reload records what has been edited in `gateway.toml`.
 
+mod dealing;
 mod file;
 mod numbering;
 mod recording;
@@ -8,16 +9,17 @@ mod succession;
 #[cfg(test)]
 mod tests;
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
 use tokio::sync::watch;
 use tokio::time::timeout;
-use trellis_books::records::{Carried, Policy, Rules, Setting, SettingName};
-use trellis_books::{Credential, Text};
+use trellis_books::records::{Carried, Dealing, Policy, Rules, Setting, SettingName};
+use trellis_books::{Credential, RecordsVersion, Text};
 
-use self::file::{File, hash_of_token};
+use self::file::{File, Standing, hash_of_token};
 use self::numbering::Numbering;
 use crate::books::{Books, tables};
 use crate::config::{Config, Token};
@@ -39,7 +41,7 @@ struct Shared {
     known: RwLock<Option<(u64, Policy)>>,
     /// Whether the log has all that this gateway's file has to say.
     has_file: watch::Sender<bool>,
-    /// It rises after each change of those three.
+    /// It rises after each change of those three, or of the cards on the ledger.
     version: watch::Sender<u64>,
 }
 
@@ -56,6 +58,10 @@ pub fn upgraded_policy(
     assets: &Assets,
     is_trial: bool,
 ) -> Result<Carried, SetupError> {
+    if config.joining_settings().is_some() {
+        let why = "add `urls`, `deal_with`, `except` and terms only after the upgrade";
+        return Err(SetupError::file(&config.path, why));
+    }
     let file = File { config, keys };
     let policy = match is_trial {
         true => file.policy(config.revision, None, assets)?,
@@ -101,7 +107,7 @@ impl InForce {
         }))
     }
 
-    /// After this, `token` and `lists_partner` answer as of the books' last ledger, and that is not behind.
+    /// After this, `token` and `deals_with` answer as of the books' last ledger, and that is not behind.
     pub async fn settled(&self) -> Result<(), ApiError> {
         let Shared {
             books, has_file, ..
@@ -149,7 +155,7 @@ impl InForce {
                 .unknown_asset(self.0.books.assets())
             {
                 Some(code) => format!(
-                    "the gateway's [compliance] names the asset {code}, which its books do not have"
+                    "the gateway's file names the asset {code}, which its books do not have"
                 ),
                 None => {
                     "the gateway has not caught up with the ledger; send the same request again"
@@ -192,17 +198,48 @@ impl InForce {
         })
     }
 
+    /// By the log. An unlisted firm must also have a card.
+    pub fn deals_with(&self, firm: &str) -> bool {
+        let is_listed =
+            self.with_policy(|it| it.deals_with(firm).then(|| it.partners.contains(firm)));
+        is_listed.is_some_and(|it| it || self.config().could_meet(firm))
+    }
+
+    /// The same, for a firm that must be listed, as a desk and an issuer must.
     pub fn lists_partner(&self, firm: &str) -> bool {
-        let known = self.0.known.read();
-        known
-            .iter()
-            .flat_map(|(_, it)| &it.partners)
-            .any(|it| it.as_str() == firm)
+        self.with_policy(|it| Some(it.partners.contains(firm) && it.deals_with(firm))) == Some(true)
+    }
+
+    pub fn with_dealing<T>(&self, read: impl FnOnce(&Dealing) -> Option<T>) -> Option<T> {
+        self.with_policy(|it| read(&it.dealing))
+    }
+
+    fn with_policy<T>(&self, read: impl FnOnce(&Policy) -> Option<T>) -> Option<T> {
+        read(&self.0.known.read().as_ref()?.1)
+    }
+
+    /// Whose allowances `firm` uses. A sponsor could multiply them, so its unlisted firms share theirs, under `*.SPONSOR`.
+    pub fn allowance_of<'a>(&self, firm: &'a str) -> Cow<'a, str> {
+        match firm.split_once('.') {
+            Some((_, sponsor)) if !self.lists_partner(firm) && firm != self.0.books.firm() => {
+                format!("*.{sponsor}").into()
+            }
+            _ => firm.into(),
+        }
+    }
+
+    /// That of the account's key, as of the books' last ledger.
+    pub fn records_version(&self) -> RecordsVersion {
+        let books = &self.0.books;
+        let key = books.postings().borrow().account.as_ref().map(|it| it.key);
+        let mut all = books.seeds().account_keys().into_iter();
+        let keys = all.find(|it| Some(it.view.signer) == key);
+        keys.map_or(RecordsVersion::One, |it| it.view.version())
     }
 
     /// This process's `link` to a firm, if that is a partner. A twin's file may have it, so lacking one is no final answer.
     pub fn link_to<T>(&self, firm: &str, link: Option<T>) -> Result<T, ApiError> {
-        let is_listed = self.lists_partner(firm) || !*self.0.has_file.borrow();
+        let is_listed = self.deals_with(firm) || !*self.0.has_file.borrow();
         match link {
             _ if !is_listed => Err(ErrorCode::UnknownFirm
                 .because(format!("{firm:?} is not among this gateway's partners"))),
@@ -215,10 +252,10 @@ impl InForce {
 
     /// Like a token, a partner is let in only where the gateway's own file has it too.
     pub fn admits_partner(&self, firm: &str) -> bool {
-        self.lists_partner(firm) && self.0.config.read().admits(firm)
+        self.deals_with(firm) && self.0.config.read().admits(firm)
     }
 
-    /// What has been worked out from the policy or the file holds while this stays the same.
+    /// What has been worked out from the policy, the file or the cards holds while this stays the same.
     pub fn version(&self) -> u64 {
         *self.0.version.borrow()
     }
@@ -227,7 +264,7 @@ impl InForce {
         self.0.version.subscribe()
     }
 
-    fn note_change(&self) {
+    pub fn note_change(&self) {
         self.0.version.send_modify(|it| *it += 1);
     }
 
@@ -259,7 +296,10 @@ impl InForce {
             self.0.books.assets(),
         );
         let recorded = known.as_ref().map(|(_, it)| it);
-        file.checked_standing(recorded, assets)?;
+        if file.checked_standing(recorded, assets)? == Standing::Edited && recorded.is_some() {
+            dealing::check_version(config, self.records_version())?;
+            dealing::card(config, &self.0.books, recorded.map(|it| &it.dealing))?;
+        }
         file.policy(config.revision, recorded, assets).map(drop)
     }
 

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use trellis_books::records::Setting;
+use trellis_books::records::{Dealing, Policy, Setting};
 use trellis_books::{Authority, Change, Decision, Grounds, Premise, Request, Stamp};
 
-use super::file::Standing;
+use super::file::{File, Standing};
 use super::numbering::Numbering;
 use super::succession::next_policy;
-use super::{InForce, Recorded};
+use super::{InForce, Recorded, dealing};
 use crate::error::SetupError;
 use crate::intake::Intake;
 
@@ -46,13 +46,23 @@ impl InForce {
         }
         let (config, assets, recorded) = (self.config(), self.0.books.assets(), recorded.as_ref());
         let (file, last) = (self.file(&config), recorded.map_or(0, |it| it.revision));
+        let card = || dealing::card(&config, &self.0.books, recorded.map(|it| &it.dealing));
         match file.checked_standing(recorded, assets)? {
             Standing::Edited => {}
             Standing::InForce => {
                 if config.revision < last {
                     numbering.write_revision(last);
                 }
-                return Ok(true);
+                // The gateway's key is no part of the file.
+                let card = card()?;
+                let Some(mut next) = recorded.filter(|it| it.dealing.card != card).cloned() else {
+                    return Ok(true);
+                };
+                next.dealing = Dealing {
+                    card,
+                    ..dealing::of(&config, assets)?
+                };
+                return record(intake, &file, next, changed).await;
             }
             Standing::Older | Standing::Unclear => {
                 tracing::warn!(
@@ -66,24 +76,37 @@ impl InForce {
         if let Some(code) = file.unknown_asset(assets) {
             tracing::warn!(
                 code,
-                "[compliance] names an asset that the books lack, and nothing is done until they have it"
+                "gateway.toml names an asset that the books lack, and nothing is done until they have it"
             );
             sleep(5 * PAUSE_AFTER_FAILURE).await;
             return Ok(false);
         }
-        let wanted = file.propose(recorded, assets, numbering)?;
+        dealing::check_version(&config, self.records_version())?;
+        let card = card()?;
+        let mut wanted = file.propose(recorded, assets, numbering)?;
+        wanted.dealing.card = card;
         let Ok(next) = next_policy(&self.0.books, intake, recorded, wanted).await else {
             sleep(PAUSE_AFTER_FAILURE).await;
             return Ok(false);
         };
-        let request = Request::Change {
-            change: Change::Setting(Setting::Policy(next.into())),
-            since: changed,
-        };
-        match ask(intake, request, changed).await {
-            Some(Decision::Malformed) => Err(file.too_large()),
-            _ => Ok(false),
-        }
+        record(intake, &file, next, changed).await
+    }
+}
+
+/// The next step finds out what became of it.
+async fn record(
+    intake: &Intake,
+    file: &File<'_>,
+    next: Policy,
+    changed: u64,
+) -> Result<bool, SetupError> {
+    let request = Request::Change {
+        change: Change::Setting(Setting::Policy(next.into())),
+        since: changed,
+    };
+    match ask(intake, request, changed).await {
+        Some(Decision::Malformed) => Err(file.too_large()),
+        _ => Ok(false),
     }
 }
 

@@ -45,9 +45,9 @@ pub async fn next_policy(
         wanted
             .tokens
             .keys()
-            .filter(|it| !kept.tokens.contains_key(it)),
+            .filter(|it| !kept.tokens.contains_key(*it)),
     );
-    if new.iter().any(|it| recorded.tokens.contains_key(it)) {
+    if new.iter().any(|it| recorded.tokens.contains_key(*it)) {
         // It has the old digest, so the file still counts as edited.
         return Ok(kept);
     } else if !new.is_empty() {

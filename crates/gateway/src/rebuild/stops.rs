@@ -145,9 +145,14 @@ fn set_again((former, present): (InForce, Option<InForce>), fork: Fork) -> Optio
                 .retain(|name, it| kept.tokens.get(name).is_some_and(|old| old.hash == it.hash));
             kept.partners.retain(|it| lost.partners.contains(it));
             (kept.tokens, kept.rules) = (lost.tokens, lost.rules);
+            let (dealing, lost) = (&mut kept.dealing, lost.dealing);
+            dealing.deal_with = dealing.deal_with.min(lost.deal_with);
+            dealing.except.extend(lost.except);
+            (dealing.terms, dealing.partner_terms) = (lost.terms, lost.partner_terms);
             Setting::Policy(kept)
         }
-        (lost @ Setting::Rate { .. }, _) | (lost @ Setting::KeyPrefix(_), None) => lost,
+        (lost @ Setting::Rate { .. }, _)
+        | (lost @ (Setting::KeyPrefix(_) | Setting::Pin(_)), None) => lost,
         _ => return None,
     };
     let change = Change::Setting(setting);

@@ -1,4 +1,4 @@
-//! Which phone numbers each partner says that it serves, and how far it is believed.
+//! Which phone numbers each partner says that it serves, how far it is believed, and its terms.
 //!
 //! A partner hears every number that is looked up under its prefixes, so it gains by claiming the world. It is therefore believed
 //! for one country at most, unless the operator has said which prefixes it may claim.
@@ -9,21 +9,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::polling::gap_after_failing;
-use crate::config;
+use crate::model::PartnerTerms;
 use crate::partners::Partners;
 use crate::phone_prefix::PhonePrefix;
+use crate::policy::InForce;
 
 /// Between two requests for a partner's prefixes.
 const GAP: Duration = Duration::from_secs(30);
+const LEAST_GAP: Duration = Duration::from_secs(1);
 
 pub struct Claims {
-    /// The operator's word, by partner.
-    bounds: BTreeMap<String, Vec<PhonePrefix>>,
+    policy: InForce,
     /// The last of each partner, which stands while that is out of reach.
     heard: RwLock<HashMap<String, Arc<Claim>>>,
+    terms: RwLock<HashMap<String, Option<BTreeMap<String, PartnerTerms>>>>,
 }
 
 #[derive(PartialEq)]
@@ -63,9 +65,10 @@ fn any_covers<'a>(prefixes: impl IntoIterator<Item = &'a PhonePrefix>, number: &
 }
 
 impl Claims {
-    pub fn new(settings: &config::Remittances) -> Arc<Claims> {
+    pub fn new(policy: InForce) -> Arc<Claims> {
         Arc::new(Claims {
-            bounds: settings.believed_prefixes.clone(),
+            policy,
+            terms: RwLock::default(),
             heard: RwLock::default(),
         })
     }
@@ -74,10 +77,25 @@ impl Claims {
         self.heard.read().get(firm).cloned()
     }
 
+    pub(super) fn terms_of(&self, firm: &str) -> Option<BTreeMap<String, PartnerTerms>> {
+        self.terms.read().get(firm).cloned()?
+    }
+
+    /// The operator's word.
+    fn bounds(&self, firm: &str) -> Option<Vec<PhonePrefix>> {
+        let config = self.policy.config();
+        config
+            .remittances
+            .as_ref()?
+            .believed_prefixes
+            .get(firm)
+            .cloned()
+    }
+
     /// `None` if it might, and has not been heard from.
     pub(super) fn serves(&self, firm: &str, phone: &str) -> Option<bool> {
-        match self.bounds.get(firm) {
-            Some(bounds) if !any_covers(bounds, phone) => Some(false),
+        match self.bounds(firm) {
+            Some(bounds) if !any_covers(&bounds, phone) => Some(false),
             _ => Some(any_covers(&self.of(firm)?.believed, phone)),
         }
     }
@@ -98,7 +116,7 @@ impl Claims {
                     Err(_) => sleep(gap_after_failing(began.elapsed())).await,
                 }
             };
-            let claim = Claim::judge(claimed, self.bounds.get(firm).map(Vec::as_slice));
+            let claim = Claim::judge(claimed, self.bounds(firm).as_deref());
             if !claim.ignored.is_empty() && self.of(firm).as_deref() != Some(&claim) {
                 tracing::warn!(
                     firm,
@@ -106,7 +124,13 @@ impl Claims {
                 );
             }
             self.heard.write().insert(firm.into(), claim.into());
-            sleep(GAP).await;
+            if let Ok(terms) = partners.terms(firm).await {
+                self.terms.write().insert(firm.into(), terms);
+            }
+            // One that is down is asked sooner, so that it is soon known to be back.
+            let health = partners.health.of(firm);
+            let _ = timeout(GAP - LEAST_GAP, health.until_down()).await;
+            sleep(LEAST_GAP).await;
         }
     }
 }

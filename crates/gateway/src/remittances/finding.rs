@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use trellis_books::records::Reason;
 
-use super::Remittances;
 use super::polling::poll;
+use super::{Counterparts, Remittances};
 use crate::error::{ErrorCode, Reply};
 use crate::model::{FoundPayee, FoundPayees, Partner, Unanswered, check_phone};
 use crate::partners::{Match, unavailable};
@@ -25,7 +25,11 @@ impl Remittances {
         check_phone(phone)?;
         only.map(|firm| self.counterparts(firm)).transpose()?;
         let sender = self.id_of_asker(from).await?;
-        let serves = |firm: &str| self.counterparts.as_ref()?.claims.serves(firm, phone);
+        let serves = |firm: &str| {
+            let others = self.counterparts.as_ref()?;
+            let by_card = || (!others.partners.contacts.may_serve(firm, phone)).then_some(false);
+            others.claims.serves(firm, phone).or_else(by_card)
+        };
         let mut firms = self.partner_names();
         firms.retain(|firm| only.is_none_or(|it| it == firm) && serves(firm) != Some(false));
         if firms.is_empty() {
@@ -74,12 +78,18 @@ impl Remittances {
         let texts = |prefixes: &std::collections::BTreeSet<PhonePrefix>| {
             Vec::from_iter(prefixes.iter().map(|it| it.as_str().to_owned()))
         };
+        let Some(Counterparts {
+            claims, partners, ..
+        }) = &self.counterparts
+        else {
+            return Vec::new();
+        };
         let show = |firm: String| {
-            let claim = self
-                .counterparts
-                .as_ref()
-                .and_then(|it| it.claims.of(&firm));
+            let claim = claims.of(&firm);
             Partner {
+                terms: claims.terms_of(&firm),
+                down: partners.health.of(&firm).outage(),
+                contested: partners.contacts.is_contested(&firm).then_some(true),
                 phone_prefixes: claim.as_ref().map(|it| texts(&it.believed)),
                 ignored_prefixes: claim.map(|it| texts(&it.ignored)).unwrap_or_default(),
                 firm,
@@ -90,7 +100,7 @@ impl Remittances {
 
     pub(super) fn partner_names(&self) -> Vec<String> {
         let firms = self.counterparts.iter().flat_map(|it| it.partners.firms());
-        firms.filter(|it| self.policy.lists_partner(it)).collect()
+        firms.filter(|it| self.policy.deals_with(it)).collect()
     }
 }
 

@@ -13,6 +13,14 @@ pub struct Penalty {
 }
 
 impl Books {
+    /// The address of the account with which `firm` first dealt, if it has.
+    pub async fn account_of(&self, firm: &str) -> Result<Option<String>> {
+        let sql = "SELECT address FROM partner_accounts WHERE firm = $1";
+        let mut session = self.database.as_saved().read().await?;
+        let first: Option<(String,)> = session.first(sql, vec![firm.into()]).await?;
+        Ok(first.map(|it| it.0))
+    }
+
     /// The address of the account with which `firm` first dealt. That is `named`, if it has had none so far.
     pub async fn first_account_of(&self, firm: &str, named: &str) -> Result<String> {
         let sql = "INSERT INTO partner_accounts VALUES ($1, $2)

@@ -242,6 +242,12 @@ impl Books {
                 }
                 Event::LowBalance { threshold, balance } => bodies
                     .extend([it.told_as("balance.low", self.show_threshold(threshold, *balance))]),
+                Event::PartnerAdded(pin) => {
+                    let (firm, account) = (pin.firm.to_string(), Address(pin.account));
+                    bodies.extend([
+                        it.told_as("partner.added", model::PartnerEvent { firm, account })
+                    ])
+                }
                 Event::Review(review) => reviews.push((it, (**review).clone())),
                 Event::Controls(controls) => {
                     bodies.extend([it.told_as("controls.changed", self.change(controls))])
