@@ -32,7 +32,6 @@ Among liars it had [**3.2 to 9.1**](crowded-networks.md). With all 30 million wa
 
 With 20 million wallets whose outputs are not in memory, `workloads/scheme-wallets.toml` had **5.62, 1.25 and 1.10** at 20,000 a second, where the aim is 1 ([how](uncached-inputs.md)).
 
-
 ## Slow disks and overload
 
 These are on `networks/small.toml`.
@@ -47,7 +46,6 @@ These are on `networks/small.toml`.
 | Three and ten times the capacity: the share of it that is confirmed | **69%; 22%** | 90% | [Processes](admission-by-the-window.md#on-real-processes), at `af8cd877` |
 | From 5 s after those | **3.2; 3.6** | 2 | The same |
 | Eight status checks a payment, with two validators starved | 0.95 | 3 | The same |
-
 
 ## Beside the limits and a peer
 
@@ -82,3 +80,21 @@ Each is one run on a few shared cores, and so is rough.
 | Posting payments within the firm: the rules alone; fetched and saved too | 82,000 a second; 8,800 | `cargo bench -p trellis-gateway --bench posting` |
 
 A node applied a remittance between two accounts in 3 to 4 µs, or about 10 while 60,000 other entries were open (`cargo bench -p trellis-ledger --bench accounts`).
+
+## One gateway, before it ran on the engine
+
+One gateway on PostgreSQL carries about 16,000 payments a second within the firm. A second one on the same database adds nothing to that.
+
+```sh
+trellis-lab run --network networks/small.toml --workload workloads/one-gateway.toml --out out/one-gateway
+```
+
+That has a million customers, and validators in seven regions. A wait ends with the answer and the payee's webhook. Each row is one run on 16 EPYC cores (8 for the second), which also ran the nodes and the load, with all data in memory.
+
+| 12,000 a second | p50 | p99 | Cores of the gateway and PostgreSQL |
+| --- | --- | --- | --- |
+| Uneven traffic | 0.95 s | 1.11 s | 3.6 + 2.5 |
+| From one payer, [in bulk](../docs/gateway/payments.md#orders-in-bulk) | 0.96 s | 1.15 s | 1.9 + 2.0 |
+| To one payee | 0.92 s | 1.10 s | 3.0 + 1.9 |
+
+The gateway then takes 1.1 to 1.3 GB. At 360 a second the p99 is 0.96 s, nearly all of which is the network's.
