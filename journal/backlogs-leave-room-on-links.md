@@ -17,6 +17,7 @@ Sending clients on was the first guess, and made it worse. A payment that was se
 
 - For 3 s after [batches were late](late-batches.md), a backlog gets what it would on a busy machine: two thirds of the new payments' bytes.
 - For 15 s after that sign, it gets an eighth while any validator is half a window behind. A liar can pretend to lag, but liars alone cannot make batches seem late.
+- Neither holds on a node that is short of processor time, since that makes batches late too. Without this exception, the backlog of a blackout outlasted `new_payments_do_not_wait_for_such_a_backlog_whatever_the_seed`.
 - A node does not begin to trail while the last window of ledgers has taken over a second each. It would go by a rate that it measured in everyone's shortage.
 - A node whose tip is 3 s old, with a blocking set 1.5 s of ledgers ahead, answers `not_in_sync` to new payments and to those that wait. It used to take payments until it was 36 ledgers behind, and never told those that waited.
 

@@ -45,7 +45,12 @@ pub(super) enum Links {
 
 impl Links {
     /// A liar can pretend to lag, but cannot make the links seem full.
-    pub fn judge(view: &View, pace: Pace) -> Links {
+    pub fn judge(cx: &Context, pace: Pace) -> Links {
+        // Full processors make batches late too.
+        if cx.is_busy() {
+            return Links::HaveRoom;
+        }
+        let view = &**cx;
         let were_full =
             |within_ms| (pace.links_full_ms).is_some_and(|it| view.now.steady_ms < it + within_ms);
         let level = view
