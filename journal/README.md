@@ -842,6 +842,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1831](bug-1831-the-gateway-trusted-servers-that-psql-did-not.md) | The gateway trusted servers that psql did not. With 1832, certificates of version 1 |
 | [1833](bug-1833-a-stuck-log-stopped-the-gateway.md) | A stuck log stopped the gateway |
 | [1834](bug-1834-a-reply-lacks-the-payees-name.md) | A reply lacks the payee's name (open) |
+| [1840](bug-1840-a-repeat-undid-an-erasure.md) | A repeated request put erased details back in the audit log (partly open) |
 
 ## Superseded
 

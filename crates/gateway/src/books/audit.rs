@@ -43,10 +43,14 @@ impl Books {
         if !self.has_compliance() {
             return Ok(());
         }
-        self.audit_log
-            .appends
-            .ask(unchained(actor, action, detail))
-            .await
+        let key = detail["idempotency_key"]
+            .as_str()
+            .filter(|_| detail.get("body").is_some());
+        let entry = (
+            unchained(actor, action, detail),
+            key.map(|it| self.keys.id_of_key(it)),
+        );
+        self.audit_log.appends.ask(entry).await
     }
 
     /// A gateway must not start without it.

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use trellis_books::Id;
+
 use super::audit_chain::{Chain, IfCutShort};
+use super::audit_repeats::withhold_erased;
 use super::batcher::Batcher;
 use super::putting_back::PuttingBack;
 use crate::model::AuditEntry;
@@ -11,12 +14,13 @@ use crate::model::AuditEntry;
 pub struct AuditLog {
     pub is_kept: AtomicBool,
     pub chain: Arc<Chain>,
-    pub appends: Batcher<AuditEntry, ()>,
+    pub appends: Batcher<(AuditEntry, Option<Id>), ()>,
 }
 
 impl AuditLog {
     pub fn new(putting_back: PuttingBack, is_kept: bool) -> AuditLog {
-        let append = async |putting_back: PuttingBack, entries: Vec<AuditEntry>| {
+        let append = async |putting_back: PuttingBack, entries| {
+            let entries = withhold_erased(&putting_back.database, entries).await?;
             let (chain, replies) = (&putting_back.chain, vec![(); entries.len()]);
             if let Some(entries) = chain.append(entries, IfCutShort::GiveBack).await? {
                 putting_back.finish().await?;

@@ -12,6 +12,7 @@ mod audit;
 mod audit_chain;
 mod audit_log;
 mod audit_mending;
+mod audit_repeats;
 mod backlog;
 mod batcher;
 mod checkpoint;

@@ -11,7 +11,7 @@ use crate::model::{AuditEntry, CustomerDetails, check_id, is_phone};
 use crate::names::{names_agree, words};
 use crate::typed::{has_phone, readings};
 
-pub const ERASED: &str = "(erased)";
+pub use crate::books::audit_repeats::ERASED;
 /// The fields that name one of the firm's customers.
 const PARTIES: [&str; 6] = ["id", "customer", "from", "to", "payee", "owner"];
 /// The fields that describe one.
