@@ -181,7 +181,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [filling-sql](filling-sql.md) | SQL's tables are filled by appending only, in one statement, and balances are folded later |
 | [book-store](book-store.md) | The posted books are in an LSM tree and plain files, with customers in memory, and a tally that shows a lost key |
 | [refusals-in-one-ledger](refusals-in-one-ledger.md) | Posting judges a refusal for lack of money at the end of its own ledger |
-| [compact-records](compact-records.md) | An order takes 114 bytes of records in place of 401, with no numbering of customers and no new ids |
+| [compact-records](compact-records.md) | An order takes 121 bytes of records in place of 402, with no numbering of customers and no new ids |
 | [joining](joining.md) | Gateways publish cards in their accounts' URLs, and the log has whom a firm deals with, its terms and its pins |
 | [guard-against-freezes](guard-against-freezes.md) | From protocol 4 on, an append can say "unless this asset has had a freeze since this time" |
 | [what-the-rules-cost](what-the-rules-cost.md) | Rows are shared behind pointers and found many at once, which halved what a deal costs the one thread |

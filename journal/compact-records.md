@@ -18,6 +18,8 @@ A firm appends every 100 ms, or after 25 ms once 32 records wait. The columns fo
 | The same with UUIDs for keys | 103 | 261 | 157 | 202 |
 | And for customers | 125 | 283 | 180 | 224 |
 
+As the gateway has it, details within the firm keep whole hashes, and the bold row is 121, 278, **175** and **218**.
+
 So the bounds hold, and the aim of 130 is missed. The root gains nothing until links pack. An append now holds over 700 payments with short texts, where it held about 320.
 
 ## What was left out
