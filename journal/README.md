@@ -178,6 +178,8 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [the-switch-to-the-engine](the-switch-to-the-engine.md) | The engine runs over SQL's tables. The private log, the embedded store and the filling, which the next four entries describe, were taken out |
 | [one-owner-and-a-private-log](one-owner-and-a-private-log.md) | One thread owns the books, and all that it asks of the database goes in one kind of statement |
 | [where-the-folder-keeps-its-keys](where-the-folder-keeps-its-keys.md) | In a flat file that is overwritten in place. SQLite was three times slower |
+| [a-cheap-database](a-cheap-database.md) | The guard keeps a digest in a cached plan, and statements are prepared where no pooler is. What an order still costs PostgreSQL |
+| [checkpoints-of-the-books](checkpoints-of-the-books.md) | A rebuild can begin at a file of the rows that posting reads |
 | [filling-sql](filling-sql.md) | SQL's tables are filled by appending only, in one statement, and balances are folded later |
 | [book-store](book-store.md) | The posted books are in an LSM tree and plain files, with customers in memory, and a tally that shows a lost key |
 | [refusals-in-one-ledger](refusals-in-one-ledger.md) | Posting judges a refusal for lack of money at the end of its own ledger |
