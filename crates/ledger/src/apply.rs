@@ -1,10 +1,12 @@
 //! Turning an agreed proposal into the next ledger.
 
+use std::collections::BTreeMap;
+
 use crate::accounts::{Progress, Room, Settlement};
 use crate::applied::Commitments;
 use crate::buckets::Buckets;
 use crate::state::{bounds_growth, has_guards};
-use crate::trust::Notice;
+use crate::trust::{MAX_LANE_EDITS, Notice};
 use crate::{
     Applied, Batch, Checked, Hash, Header, Ledger, Output, PaymentView, Proposal, Results, State,
     SupplyChange,
@@ -83,14 +85,28 @@ impl State {
     }
 
     /// A restart may give up ledgers, and with them a thaw that a guard's author has seen. So it counts as a freeze, from the first
-    /// payment of the ledger that carries it.
+    /// payment of the ledger that carries it. Only a lane's first `MAX_LANE_EDITS` are checked, which is all that an honest one has.
     fn count_restart_as_freeze(&mut self, batches: &[Batch], close_time_ms: u64) {
         let governance = &self.books.governance;
-        let is_restart = |notice: &Notice| {
-            matches!(notice, Notice::Edit(signed) if signed.edit.restart().is_some()
-                && governance.check_edit(&self.network, close_time_ms, signed).is_ok())
+        let mut looked_at = BTreeMap::<_, usize>::new();
+        let mut is_restart = |lane, notice: &Notice| {
+            let Notice::Edit(signed) = notice else {
+                return false;
+            };
+            signed.edit.restart().is_some() && {
+                let count = looked_at.entry(lane).or_default();
+                *count += 1;
+                *count <= MAX_LANE_EDITS
+                    && (governance.check_edit(&self.network, close_time_ms, signed)).is_ok()
+            }
         };
-        if has_guards(governance) && batches.iter().flat_map(Batch::notices).any(is_restart) {
+        let has_restart = |batch: &Batch| {
+            batch
+                .notices()
+                .iter()
+                .any(|it| is_restart(batch.lane(), it))
+        };
+        if has_guards(governance) && batches.iter().any(has_restart) {
             self.books.count_freeze_of_all(close_time_ms);
         }
     }

@@ -100,6 +100,14 @@ pub async fn keep(session: &mut Session, fork: Fork) -> Result<()> {
     Ok(())
 }
 
+/// Starting over wipes out what they were found from, and a rebuild that is cut short must still tell of them.
+pub async fn keep_unsaved(session: &mut Session, ledgers: &RangeInclusive<u64>) -> Result<()> {
+    let sql = "INSERT INTO former_rows VALUES ('unsaved', '', $1) ON CONFLICT DO NOTHING";
+    let body = json!(Some(ledgers).filter(|it| !it.is_empty())).to_string();
+    session.execute(sql, vec![body.as_str().into()]).await?;
+    Ok(())
+}
+
 impl Books {
     pub(crate) async fn is_being_rebuilt(&self) -> Result<bool> {
         let mut session = self.database.even_if_behind().read().await?;
@@ -123,6 +131,13 @@ impl Books {
         let sql = "SELECT COALESCE(MAX(ledger), 0) FROM promise";
         let (ledger,): (i64,) = self.database.read().await?.one(sql, vec![]).await?;
         Ok(ledger.unsigned_abs())
+    }
+
+    /// What this rebuild first gave to `keep_unsaved`, if there were any.
+    pub(crate) async fn unsaved(&self) -> Result<Option<RangeInclusive<u64>>> {
+        let sql = "SELECT body FROM former_rows WHERE source = 'unsaved'";
+        let row: Option<(String,)> = self.database.read().await?.first(sql, vec![]).await?;
+        row.map_or(Ok(None), |(it,)| Ok(serde_json::from_str(&it)?))
     }
 
     /// Once the books have caught up again. Answers come first.

@@ -1,5 +1,7 @@
 //! Starting the books over from the account's opening, or from a checkpoint.
 
+use std::ops::RangeInclusive;
+
 use trellis_books::DAY_MS;
 use trellis_books::records::BaseName;
 use trellis_books::rows::{BaseSeen, Head};
@@ -25,6 +27,7 @@ impl Books {
         &self,
         opening: &Opening,
         fork: Option<Fork>,
+        unsaved: &RangeInclusive<u64>,
         checkpoint: Option<&Checkpoint>,
         show: ShowProgress<'_>,
     ) -> std::result::Result<(), SetupError> {
@@ -41,6 +44,7 @@ impl Books {
             trellis_books::rows::Stage::Live => head.carried_ms.map_or(0, |it| it / DAY_MS + 1),
             _ => i64::MAX.unsigned_abs(),
         };
+        super::former::keep_unsaved(&mut session, unsaved).await?;
         if let Some(fork) = fork {
             super::former::keep(&mut session, fork).await?;
             if fork.kept > 0 {

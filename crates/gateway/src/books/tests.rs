@@ -1,5 +1,7 @@
 //! Books in a database must be those that the same ledgers give in memory, where `trellis-books` tests every rule.
 
+use std::ops::RangeInclusive;
+
 use trellis_books::records::{
     Cancellation, Carried, Chunk, Deal, Destination, Intent, Order, PayoutOrder, Profile, Record,
     Review, ReviewState, Reviewed, Route, RowKey, Rules, TreasuryKind, TreasuryOrder,
@@ -564,10 +566,32 @@ async fn books_on_a_chain_that_was_given_up_stop_and_list_what_is_lost_once_rebu
     );
 }
 
+async fn a_rebuild_that_is_run_again_tells_of_the_ledgers_that_its_first_run_found_unsaved(
+    it: Stage,
+) {
+    let (books, fork) = (&it.books, Some(Fork::default()));
+    let opening = books.opening_of(&books.head().await.unwrap());
+    for unsaved in [7..=9, 1..=2] {
+        let started = books.start_over(&opening, fork, &unsaved, None, &|_, _, _| ());
+        started.await.unwrap();
+        assert_eq!(books.unsaved().await.unwrap(), Some(7..=9));
+    }
+    books.end_rebuild().await.unwrap();
+    assert_eq!(books.unsaved().await.unwrap(), None);
+}
+
+const NO_LEDGERS: RangeInclusive<u64> = RangeInclusive::new(1, 0);
+
 async fn start_over(books: &Books) {
     let opening = books.opening_of(&books.head().await.unwrap());
     books
-        .start_over(&opening, Some(Fork::default()), None, &|_, _, _| ())
+        .start_over(
+            &opening,
+            Some(Fork::default()),
+            &NO_LEDGERS,
+            None,
+            &|_, _, _| (),
+        )
         .await
         .unwrap();
 }
@@ -656,6 +680,7 @@ async fn an_erasure_that_a_rebuild_posts_covers_details_of_the_lost_ledgers(mut 
                 kept,
                 repeated: kept,
             }),
+            &NO_LEDGERS,
             None,
             &|_, _, _| (),
         )
@@ -773,6 +798,7 @@ on_both_databases!(
     a_reader_of_phone_numbers_learns_of_unsaved_customers_and_of_lost_details,
     a_number_of_an_earlier_release_is_as_new_as_the_event_after_it,
     an_erasure_that_a_rebuild_posts_covers_details_of_the_lost_ledgers,
+    a_rebuild_that_is_run_again_tells_of_the_ledgers_that_its_first_run_found_unsaved,
     a_start_learns_addresses_from_their_blocks,
     a_phone_number_that_was_just_read_follows_the_next_ledger,
     the_books_of_another_account_do_not_open

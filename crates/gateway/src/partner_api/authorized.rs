@@ -32,8 +32,16 @@ struct Generations {
 struct Remittance {
     /// The books had this ledger, and had not yet seen it authorized.
     unpaid_at: u64,
-    /// With the hash of the details that describe it.
-    payee: Option<(Hash, Option<Box<Person>>)>,
+    payee: Option<Named>,
+}
+
+/// A payee's name, and what it was read from.
+pub struct Named {
+    pub person: Option<Box<Person>>,
+    /// The hash of the details that describe that person.
+    pub details: Hash,
+    /// The books' era before the name was read. In a later one it may have been erased.
+    pub era: u64,
 }
 
 impl Generations {
@@ -54,9 +62,9 @@ impl Authorized {
         }
     }
 
-    pub fn note_payee(&self, reference: Id, details: Hash, payee: Option<Box<Person>>) {
+    pub fn note_payee(&self, reference: Id, payee: Named) {
         if let Some(it) = self.0.lock().newer.get_mut(&reference) {
-            it.payee = Some((details, payee));
+            it.payee = Some(payee);
         }
     }
 
@@ -66,11 +74,11 @@ impl Authorized {
         references.map(|it| Some(all.get(it)?.unpaid_at)).min()?
     }
 
-    /// The payee that those `details` describe.
-    pub fn payee(&self, reference: Id, details: Hash) -> Option<Box<Person>> {
+    /// The payee that those `details` describe, if the name was read in this `era`.
+    pub fn payee(&self, reference: Id, details: Hash, era: u64) -> Option<Box<Person>> {
         let all = self.0.lock();
-        let (_, payee) = (all.get(reference)?.payee.as_ref()).filter(|it| it.0 == details)?;
-        payee.clone()
+        let named = all.get(reference)?.payee.as_ref()?;
+        (named.person.clone()).filter(|_| (named.details, named.era) == (details, era))
     }
 
     /// How many more each partner has paid since the last call, as far as memory has the ledgers. Forgets the old ones.

@@ -8,7 +8,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use trellis_books::records::{Breach, Reason};
 use trellis_books::{Decision, Grounds, Id, Request};
 
-use super::authorized::Authorized;
+use super::authorized::{Authorized, Named};
 use super::desk::{Desk, Priced};
 use super::issuer::Issuer;
 use super::payee::{Payees, Welcome};
@@ -101,6 +101,7 @@ impl Authorizer {
                 Box::pin(self.desk.screen(trade, path, reference)).await?;
             }
         }
+        let era = self.books.working.position.era();
         let welcome = self.welcome(firm, offer, reference, present).await?;
         let credit = welcome.as_ref().map(|it| it.credit.clone());
         if let Some(credit) = &credit {
@@ -131,7 +132,7 @@ impl Authorizer {
         match (sent, welcome) {
             (None, _) => Ok(Acceptance::PriceChanged),
             (Some(Decision::Done), None) => Ok(Acceptance::Authorized(None)),
-            (Some(Decision::Done), Some(welcome)) => Ok(self.accept(firm, reference, welcome)),
+            (Some(Decision::Done), Some(welcome)) => Ok(self.accept(firm, reference, welcome, era)),
             // The same offer has come before, when its payee was another person. The recorded credit says who is paid.
             (Some(Decision::Other), Some(_)) => Ok(Acceptance::NamedOncePaid),
             (Some(decision), _) => Err(declined(decision)),
@@ -139,11 +140,18 @@ impl Authorizer {
     }
 
     /// An offer costs nothing, since its transfer need never be initiated. So only a payment buys the payee's name.
-    fn accept(&self, firm: &str, reference: Id, welcome: Welcome) -> Acceptance {
+    fn accept(&self, firm: &str, reference: Id, welcome: Welcome, era: u64) -> Acceptance {
         let (credit, payee) = (welcome.credit, welcome.described.map(Box::new));
         if let Some(details) = credit.details {
-            self.authorized
-                .note_payee(reference, details, payee.clone());
+            let person = payee.clone();
+            (self.authorized).note_payee(
+                reference,
+                Named {
+                    person,
+                    details,
+                    era,
+                },
+            );
         }
         // Whoever has the code of an open request can read the name already.
         match payee.is_none() || credit.request.is_some() || self.payees.naming.trusts(firm) {

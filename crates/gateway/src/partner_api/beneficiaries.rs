@@ -93,7 +93,7 @@ pub async fn find(
     let Some(&details) = paid.0.get(&sent) else {
         return Ok(Beneficiary::NotYet);
     };
-    if let Some(payee) = authorized.payee(sent[0], details) {
+    if let Some(payee) = authorized.payee(sent[0], details, books.working.position.era()) {
         return Ok(Beneficiary::Paid(Some(payee)));
     }
     let details = books

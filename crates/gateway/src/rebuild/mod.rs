@@ -36,7 +36,7 @@ pub async fn rebuild(
     let checkpoint = checkpoint.as_ref();
     let plan = Plan::check(config, &books, &nodes, checkpoint, show).await?;
     books
-        .start_over(&plan.opening, plan.fork, checkpoint, show)
+        .start_over(&plan.opening, plan.fork, &plan.unsaved, checkpoint, show)
         .await?;
     let operator = tokio::select! {
         operator = Operator::start(config) => operator?,
@@ -45,7 +45,7 @@ pub async fn rebuild(
     let books = &operator.engine.books;
     tell(&Lost {
         lines: books.list_lost().await?,
-        unsaved: plan.unsaved,
+        unsaved: books.unsaved().await?,
     });
     books.note_lost_addresses().await?;
     books.note_lost_reviews().await?;

@@ -21,7 +21,7 @@ pub struct Plan {
     /// If the books have posted ledgers that the network has given up.
     pub fork: Option<Fork>,
     /// Ledgers that a gateway has answered from and not saved.
-    pub unsaved: Option<RangeInclusive<u64>>,
+    pub unsaved: RangeInclusive<u64>,
     /// The network's last ledger, when the plan was made.
     pub last: u64,
 }
@@ -80,7 +80,7 @@ impl Plan {
         Ok(Plan {
             opening,
             fork,
-            unsaved: Some(unsaved).filter(|it| !it.is_empty()),
+            unsaved,
             last: survey.header.sequence,
         })
     }
