@@ -49,8 +49,8 @@ impl Books {
                 Ok(it.tables.key_prefix().into())
             })
             .await?,
+            webhooks: webhooks::pending(&mut session, rows.head.last.sequence).await?,
             head: rows.head,
-            webhooks: webhooks::pending(&mut session).await?,
             under_old_seeds: match self.shown_seed() {
                 0 => 0,
                 newest => deposits_before(&mut session, newest).await?,

@@ -55,13 +55,18 @@ impl Books {
     }
 }
 
-/// Events that were sent before their ledger was saved count until the cursor has passed it, which takes up to a second.
-pub async fn pending(session: &mut Session) -> Result<u64> {
+/// The events that have not been taken, up to the `last` saved ledger.
+pub async fn pending(session: &mut Session, last: u64) -> Result<u64> {
     let (ledger, mark) = (read_cursor(session, "").await?, read_mark(session).await?);
     let from = mark.before.max(Cursor { ledger, index: 0 });
-    let sql = "SELECT CAST((SELECT COALESCE(SUM(events), 0) FROM webhooks WHERE due_ms IS NOT NULL AND (id < $2 OR body IS NOT NULL)) AS BIGINT),
-            CAST((SELECT COALESCE(SUM(events), 0) FROM posted_events WHERE ledger >= $1) AS BIGINT), is_passing FROM webhook_cursor";
-    let params = vec![from.ledger.into(), Events::ids_from(ledger).as_str().into()];
+    // Events are sent before their ledger is saved, so some that the cursor has not passed have been taken.
+    let sql = "SELECT CAST((SELECT COALESCE(SUM(events), 0) FROM webhooks WHERE due_ms IS NOT NULL AND (id < $3 OR body IS NOT NULL)) AS BIGINT),
+            CAST((SELECT COALESCE(SUM(events), 0) FROM posted_events WHERE ledger >= $1 AND ledger <= $2)
+               - (SELECT COALESCE(SUM(events), 0) FROM webhooks WHERE id >= $4 AND id < $5 AND due_ms IS NULL AND body IS NULL) AS BIGINT),
+            is_passing FROM webhook_cursor";
+    let whole = from.ledger + u64::from(from.index > 0);
+    let mut params = vec![from.ledger.into(), last.into()];
+    params.extend([ledger, whole, last + 1].map(|it| Events::ids_from(it).as_str().into()));
     let (queued, unqueued, is_passing): (i64, i64, i64) = session.one(sql, params).await?;
     let excepted = mark
         .but
@@ -70,7 +75,7 @@ pub async fn pending(session: &mut Session) -> Result<u64> {
     let excepted: u64 = excepted
         .map(|it| u64::from(it.1.index.abs_diff(it.0.index)) + 1)
         .sum();
-    let unqueued = unqueued.unsigned_abs().saturating_sub(from.index.into()) + excepted;
+    let unqueued = unqueued.max(0).unsigned_abs().saturating_sub(from.index.into()) + excepted;
     Ok(queued.unsigned_abs() + if is_passing == 0 { unqueued } else { 0 })
 }
 
