@@ -38,7 +38,7 @@ Deleting appends again after a failed exchange is also done by the next, which r
 ## What it cannot see
 
 - **The driver is a model.** The exchange's SQL, the saver and the gateway's `Freshness` are written again in `driver.rs` and `database.rs`. The check against a promise from a chain that was given up is the gateway's, and is not there.
-- **A failover may lose a promise.** A twin that lags may then answer from before a ledger that the other has answered from, until that is saved again. The oracle allows this, and only this. The first design took a witness after each failover.
+- **A failover may lose a promise,** and a twin that lags could then answer from before a ledger that the other has answered from. The oracle allowed that at first, and an independent reader objected. With the strict oracle, a gateway that starts anew when the turns go back still failed 4 of 200 seeds, in which they had not. It now goes by the server's start and the table's file too. What is left is a crash of PostgreSQL that its postmaster survives, after which the other twin passes the former number of turns before this one looks.
 - **Nobody makes the offers of an adopted append here.** Its transfers lapse. The first engine handed them over.
 - The firm receives no remittances, and personal details are only phone numbers.
 

@@ -45,7 +45,8 @@ test("a copy that lags and has a slow clock denies no hold that has been answere
     const release = link.hold();
     const { id } = await hold();
     const capture = copy.send("POST", `/v1/holds/${id}/capture`, {}, { key: id });
-    await Promise.race([capture, sleep(LAG_MS)]).finally(release);
+    // In the first round it gets no ledger for as long as it may wait.
+    await (round === 0 ? capture : Promise.race([capture, sleep(LAG_MS)])).finally(release);
     const { body } = await capture;
     assert.notEqual(body.code, "not_found");
   }

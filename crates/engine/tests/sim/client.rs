@@ -1,6 +1,6 @@
 //! The firm's back end, together with the gateway's routes. It sends each request until it has an outcome, and checks that.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
@@ -17,7 +17,7 @@ use crate::clock::Clock;
 use crate::database::{Server, SimDatabase};
 use crate::driver::Driver;
 use crate::network::*;
-use crate::oracles::{self, Answered};
+use crate::oracles;
 use crate::twin::{Running, Twin};
 
 /// After this it withdraws its request, and may try another twin.
@@ -40,7 +40,7 @@ pub struct Client {
     pub database: SimDatabase,
     pub twins: Rc<[Twin]>,
     pub record: Rc<RefCell<Record>>,
-    pub answered: Rc<RefCell<Answered>>,
+    pub answered: Rc<Cell<u64>>,
     pub only: Option<usize>,
 }
 
@@ -181,9 +181,8 @@ impl Client {
         find: impl FnMut(&mut Books) -> T + Send + 'static,
     ) -> Found<T> {
         let (running, place) = (self.connect().await, Arc::new(Mutex::new(None)));
-        let lost_ms = || self.database.server.borrow().lost_ms;
-        let (lost_before, promised) = (lost_ms(), self.answered.borrow().promised_since(lost_ms()));
-        let own = running.borrow_mut().as_mut().map(|driver| {
+        let least = self.answered.get();
+        running.borrow_mut().as_mut().map(|driver| {
             let look = Reading {
                 find,
                 found: None,
@@ -192,12 +191,10 @@ impl Client {
             };
             driver.engine.look(Box::new(look), self.clock.ms());
             driver.has_news = true;
-            driver.answered
         })?;
         let (ledger, found) = self
             .wait(&running, || place.lock().unwrap().take())
             .await??;
-        let least = own.max(promised * u64::from(lost_ms() == lost_before));
         assert!(
             ledger >= least,
             "stale read: ledger {ledger} after an answer from {least}"

@@ -14,7 +14,7 @@ use crate::chain::Chain;
 use crate::clock::{Clock, Tasks};
 use crate::database::{Server, SimDatabase, Tables};
 use crate::network::*;
-use crate::oracles::{self, Answered};
+use crate::oracles;
 
 const RESEND_MS: u64 = 1_000;
 const PAUSE_AFTER_FAILURE_MS: u64 = 100;
@@ -29,7 +29,8 @@ pub struct Machine {
     pub clock: Clock,
     pub chain: Rc<RefCell<Chain>>,
     pub database: SimDatabase,
-    pub answered: Rc<RefCell<Answered>>,
+    /// The last ledger that concerns the firm from which anyone has been answered.
+    pub answered: Rc<Cell<u64>>,
     pub holds: Rc<Holds>,
     /// How long after their close it gets ledgers.
     pub lag_ms: u64,
@@ -54,8 +55,6 @@ type Delivery = Box<dyn FnOnce(&mut Driver)>;
 
 pub struct Driver {
     pub engine: Engine,
-    /// The last ledger from which it has answered, or anyone had before it started.
-    pub answered: u64,
     /// Each asker and each look holds it.
     pub waiting: Arc<()>,
     pub has_news: bool,
@@ -83,6 +82,8 @@ struct Freshness {
     first: u64,
     saved: Epoch,
     promised: u64,
+    /// What stands for the database's incarnation, and the number of its last turn, as the last exchange found them.
+    seen: Option<(Option<u64>, u64)>,
 }
 
 impl Freshness {
@@ -93,6 +94,14 @@ impl Freshness {
             ledger,
         });
         self.promised = self.promised.max(ledger);
+    }
+
+    /// `next` is the ledger that the network will close next.
+    fn note_database(&mut self, incarnation: Option<u64>, turns: u64, next: u64) {
+        let before = self.seen.replace((incarnation, turns));
+        if before.is_some_and(|it| it.0 != incarnation || it.1 > turns) {
+            self.first = next;
+        }
     }
 
     fn floor(&mut self, call: &Call, reply: &Reply, saved: &Head) -> Option<u64> {
@@ -116,7 +125,7 @@ impl Driver {
                 None => machine.clock.sleep(0..PAUSE_AFTER_FAILURE_MS).await,
             }
         };
-        let (chain, answered) = (machine.chain.borrow(), machine.answered.borrow().ever);
+        let chain = machine.chain.borrow();
         let mut engine = Engine::new(head.clone(), chain.net.hash, machine.limits);
         let writer = engine.writer();
         (writer.keys, writer.lifetime_ms) = (chain.truth.writer.keys.clone(), LIFETIME_MS);
@@ -124,7 +133,6 @@ impl Driver {
         engine.begin_writing(machine.clock.ms());
         Driver {
             engine,
-            answered,
             waiting: Arc::default(),
             has_news: true,
             counts: BTreeMap::new(),
@@ -341,8 +349,7 @@ impl Driver {
     fn note_answer(&mut self) {
         let ledger = self.engine.head().last.sequence;
         let ledger = self.machine.chain.borrow().concerning(ledger);
-        self.answered = self.answered.max(ledger);
-        oracles::note_answer(&self.machine, ledger);
+        self.machine.answered.update(|it| it.max(ledger));
     }
 
     fn fetch(&mut self, mut fetch: Fetch) {
@@ -375,7 +382,7 @@ impl Driver {
             let reply = server.tables.exchange(&sent, me, token, now_ms);
             server.exchanges += 1;
             (server.committed).extend(server.tables.turns.flights.keys());
-            (reply, server.tables.books.head.clone())
+            (reply, server.tables.books.head.clone(), server.lost_ms)
         };
         self.spawn(
             async |machine| {
@@ -384,7 +391,9 @@ impl Driver {
                 machine.database.statement(run).await
             },
             move |driver, result| {
-                let reply = result.map(|(reply, head)| {
+                let reply = result.map(|(reply, head, incarnation)| {
+                    let next = driver.machine.chain.borrow().closed.len() as u64 + 1;
+                    (driver.freshness).note_database(incarnation, reply.last_turn.number, next);
                     let floor = driver.freshness.floor(&call, &reply, &head);
                     if !known.contains(&head.last.sequence) {
                         driver.engine.meet(head, saved);

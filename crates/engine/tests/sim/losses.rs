@@ -205,7 +205,8 @@ fn a_number_keeps_its_holder_if_a_failover_loses_the_details_before_their_ledger
     world.pass_ms(100);
     let before = world.database.backup();
     give_number(&mut world, "ann", 9);
-    world.database.go_back_to(before);
+    // Only they go back, since a loss that is noticed would hold up all answers until the save.
+    world.database.server.borrow_mut().tables.contacts = before.contacts;
     world.pass_ms(3_000);
     assert!(!is_in_doubt(&mut world, 0, 9));
 }

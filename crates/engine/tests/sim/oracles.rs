@@ -14,35 +14,6 @@ use crate::network::{LIFETIME_MS, text};
 use crate::store::Store;
 use crate::world::World;
 
-/// The last ledgers that concern the firm from which anyone has been answered.
-#[derive(Default)]
-pub struct Answered {
-    pub ever: u64,
-    /// The same, of those that closed after the database last lost commits, with when that was. Only such a one binds a twin that
-    /// was running already, since the promise of any other may be lost.
-    promised: (Option<u64>, u64),
-}
-
-impl Answered {
-    pub fn promised_since(&self, lost_ms: Option<u64>) -> u64 {
-        if self.promised.0 == lost_ms {
-            self.promised.1
-        } else {
-            0
-        }
-    }
-}
-
-pub fn note_answer(machine: &Machine, ledger: u64) {
-    let (mut answered, chain) = (machine.answered.borrow_mut(), machine.chain.borrow());
-    let lost_ms = machine.database.server.borrow().lost_ms;
-    answered.ever = answered.ever.max(ledger);
-    let closed = chain.closed.get((ledger as usize).wrapping_sub(1));
-    if closed.map(|it| it.closed_ms) > lost_ms {
-        answered.promised = (lost_ms, answered.promised_since(lost_ms).max(ledger));
-    }
-}
-
 pub fn append_is_committed(machine: &Machine, id: Hash) {
     assert!(
         machine.database.server.borrow().committed.contains(&id),

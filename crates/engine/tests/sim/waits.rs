@@ -64,8 +64,9 @@ fn a_twin_that_commits_all_the_time_does_not_keep_out_one_that_is_far_from_the_d
     };
     let mut world = World::new(Clock::new(2), &[5, 5], limits);
     world.twins[1].machine.distance_ms.set(30);
+    let busy_until_ms = world.clock.ms() + 16_000;
     // A full group is decided at once, so the first twin always has a turn under way.
-    for number in 0..400 {
+    for number in 0..1_600 {
         let busy = world.client_of(0);
         world.background.spawn(async move {
             busy.clock.sleep(10 * number..10 * number + 1).await;
@@ -74,7 +75,7 @@ fn a_twin_that_commits_all_the_time_does_not_keep_out_one_that_is_far_from_the_d
         });
     }
     world.pass_ms(100);
-    for number in 0..3 {
+    for number in 0..10 {
         let began_ms = world.clock.ms();
         world.finish(
             world
@@ -84,6 +85,7 @@ fn a_twin_that_commits_all_the_time_does_not_keep_out_one_that_is_far_from_the_d
         let waited_ms = world.clock.ms() - began_ms;
         assert!(waited_ms <= ONE_LEDGER_MS + 250, "{waited_ms} ms");
     }
+    assert!(world.clock.ms() < busy_until_ms, "the load ended too soon");
 }
 
 #[test]
@@ -156,6 +158,21 @@ fn the_survivor_sends_the_append_of_a_twin_that_died_as_it_committed() {
         is_paid(&answer) && waited_ms <= ONE_LEDGER_MS,
         "{waited_ms} ms"
     );
+}
+
+#[test]
+fn the_remittance_of_a_twin_that_died_as_it_committed_ends_once() {
+    let mut world = calm(5, 2);
+    world.pass_ms(4_000);
+    let paying = |it: &World, twin| it.client_of(twin).pay("left".into(), "ann", None, 10);
+    world.start(paying(&world, 0));
+    world.run_until("no append is committed", |it| {
+        !it.database.backup().turns.flights.is_empty()
+    });
+    world.twins[0].kill(u64::MAX);
+    let answer = world.finish(paying(&world, 1));
+    assert!(!answer.is_pending());
+    assert_eq!(world.finish(paying(&world, 1)), answer);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! One run: a firm with twins on one database, its network, and its back end.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use trellis_books::Books;
@@ -12,7 +12,6 @@ use crate::clock::{Clock, Tasks};
 use crate::database::SimDatabase;
 use crate::driver::Machine;
 use crate::network::NORTH;
-use crate::oracles::Answered;
 use crate::store::Store;
 use crate::twin::Twin;
 
@@ -31,7 +30,7 @@ pub struct World {
     pub database: SimDatabase,
     pub twins: Rc<[Twin]>,
     pub record: Rc<RefCell<Record>>,
-    pub answered: Rc<RefCell<Answered>>,
+    pub answered: Rc<Cell<u64>>,
     pub clients: Tasks,
     /// Those that need not end.
     pub background: Tasks,
@@ -46,7 +45,7 @@ impl World {
             Rc::new(RefCell::new(chain)),
             SimDatabase::new(&clock, empty),
         );
-        let answered = Rc::<RefCell<Answered>>::default();
+        let answered = Rc::<Cell<u64>>::default();
         let twins = lags_ms.iter().map(|&lag_ms| {
             Twin::new(Machine {
                 clock: clock.clone(),

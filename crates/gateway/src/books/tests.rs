@@ -495,15 +495,19 @@ async fn nobody_is_answered_after_a_failover_until_a_ledger_has_closed(mut it: S
     while floor(written.flight.as_ref()).await.is_none() {
         close_now(&mut it).await;
     }
-    let mut session = database.turn().await.unwrap();
-    session
-        .execute("DELETE FROM last_turn", vec![])
-        .await
-        .unwrap();
-    session.commit().await.unwrap();
-    assert_eq!([floor(None).await, floor(None).await], [None; 2]);
-    while floor(None).await.is_none() {
-        close_now(&mut it).await;
+    // As a crash does, and as a restore does, which may bring the same turn.
+    let losses = [
+        "DELETE FROM last_turn",
+        "CLUSTER promise USING promise_pkey",
+    ];
+    for loss in &losses[..1 + usize::from(database.is_postgres())] {
+        let mut session = database.turn().await.unwrap();
+        session.execute(loss, vec![]).await.unwrap();
+        session.commit().await.unwrap();
+        assert_eq!([floor(None).await, floor(None).await], [None; 2]);
+        while floor(None).await.is_none() {
+            close_now(&mut it).await;
+        }
     }
 }
 

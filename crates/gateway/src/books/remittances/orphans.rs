@@ -1,9 +1,13 @@
 //! A gateway that dies or stands still just after an append leaves transfers that nobody offers or cancels.
 //!
 //! The books do not say which gateway initiated a transfer. But one that no request here attends to, while no twin runs, is
-//! an **orphan.** A mistake costs only a cancellation, which is safe at any time.
+//! an **orphan,** if this database has its details. Those are committed before the append, so any other is from a copy on another
+//! database, whose life cannot be seen from here. Two such copies would cancel each other's transfers for ever.
+//!
+//! A mistake costs only a cancellation, which is safe at any time.
 
 use std::collections::HashSet;
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,14 +15,15 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use trellis_ledger::Hash;
 
-use crate::books::Books;
 use crate::books::batcher::Batcher;
+use crate::books::{Books, Kept};
 
 /// If it was offered, its authorizations are usually only a ledger or two behind.
 const GRACE: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_millis(200);
 
 pub struct Orphans {
+    books: Arc<Books>,
     /// The orders that requests here attend to, by the hash of their details. Each attempt has its own salt.
     attended: Mutex<HashSet<Hash>>,
     has_twin: Batcher<(), bool>,
@@ -35,6 +40,7 @@ impl Orphans {
         };
         let reader = (books.clone(), name);
         Orphans {
+            books: books.clone(),
             attended: Mutex::default(),
             has_twin: Batcher::new(move |askers| read(reader.clone(), askers)),
         }
@@ -47,10 +53,16 @@ impl Orphans {
 
     /// For the order with those `details`, whose transfer is open.
     pub async fn until_orphaned(&self, details: Option<Hash>) {
-        let is_attended = || details.is_none_or(|it| self.attended.lock().contains(&it));
+        let Some(details) = details else {
+            return pending().await;
+        };
+        let is_attended = || self.attended.lock().contains(&details);
         sleep(GRACE).await;
         while is_attended() || self.has_twin.ask(()).await.unwrap_or(true) {
             sleep(PAUSE).await;
+        }
+        if !matches!(self.books.details(details).await, Ok(Kept::Present(_))) {
+            pending().await
         }
     }
 }

@@ -75,7 +75,11 @@ pub async fn pending(session: &mut Session, last: u64) -> Result<u64> {
     let excepted: u64 = excepted
         .map(|it| u64::from(it.1.index.abs_diff(it.0.index)) + 1)
         .sum();
-    let unqueued = unqueued.max(0).unsigned_abs().saturating_sub(from.index.into()) + excepted;
+    let unqueued = unqueued
+        .max(0)
+        .unsigned_abs()
+        .saturating_sub(from.index.into())
+        + excepted;
     Ok(queued.unsigned_abs() + if is_passing == 0 { unqueued } else { 0 })
 }
 

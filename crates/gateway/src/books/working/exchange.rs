@@ -2,8 +2,8 @@
 
 use std::fmt::Write;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
 use trellis_books::Block;
 use trellis_books::rows::Head;
 use trellis_engine::{Call, Epoch, Reply, TurnName};
@@ -20,8 +20,15 @@ pub struct Exchanger {
     database: Database,
     /// Stands for this process in a reservation.
     me: u64,
-    /// The number of the last turn that it has seen.
-    turns: Arc<AtomicU64>,
+    seen: Arc<Mutex<Option<Seen>>>,
+}
+
+/// What an exchange has found, by which the next can tell that the database may have lost commits.
+struct Seen {
+    /// It differs after a failover, a restart of the server, or a restore.
+    incarnation: String,
+    /// The number of the last turn. A crash empties the turns.
+    turns: u64,
 }
 
 /// The ledgers that memory had when the exchange began.
@@ -38,12 +45,8 @@ fn draw() -> u64 {
 
 impl Exchanger {
     pub fn new(database: &Database) -> Exchanger {
-        let (database, me, turns) = (database.clone(), draw(), Arc::default());
-        Exchanger {
-            database,
-            me,
-            turns,
-        }
+        let (database, me, seen) = (database.clone(), draw(), Arc::default());
+        Exchanger { database, me, seen }
     }
 
     /// Also returns the tables' head, if memory may have to start again from there.
@@ -52,13 +55,20 @@ impl Exchanger {
         let (needed, since_ms) = (freshness.needed(), freshness.close_time_ms());
         let (writes, read) = (self.writes(call, token), self.read(call, token));
         let (saved, text) = self.database.at_once(&writes, &read).await?;
-        let mut reply = parse(&text).ok_or_else(|| {
+        let (incarnation, mut reply) = parse(&text).ok_or_else(|| {
             DatabaseError::Unexpected("a damaged turn, promise or append in flight".into())
         })?;
         call.promise.inspect(|it| freshness.note_promise(it.ledger));
-        // A failover empties the turns. It may have lost a promise too, which only the twin that made it knew of.
-        let turns = reply.last_turn.number;
-        let has_gone_back = self.turns.swap(turns, Ordering::SeqCst) > turns;
+        // A promise may have been lost, which only the twin that made it knew of.
+        let (incarnation, turns) = (incarnation.to_owned(), reply.last_turn.number);
+        let has_gone_back = {
+            let mut seen = self.seen.lock();
+            let differs = seen
+                .as_ref()
+                .is_some_and(|it| it.incarnation != incarnation || it.turns > turns);
+            *seen = Some(Seen { incarnation, turns });
+            differs
+        };
         if has_gone_back {
             freshness.start_anew();
         }
@@ -169,7 +179,15 @@ impl Exchanger {
 
     /// The parts that [`parse`] takes.
     fn read(&self, call: &Call, token: u64) -> String {
-        let promise = "(SELECT concat(close_time_ms, ' ', ledger) FROM promise)";
+        let incarnation = match self.database.is_postgres() {
+            true => {
+                "extract(epoch FROM pg_postmaster_start_time()), pg_relation_filenode('promise')"
+            }
+            // Its twins share a machine, and are stopped for a restore.
+            false => "''",
+        };
+        let promise =
+            format!("{incarnation}, ';', (SELECT concat(close_time_ms, ' ', ledger) FROM promise)");
         if !call.is_writer {
             return format!("{promise}, ';;;;'");
         }
@@ -203,8 +221,8 @@ impl Exchanger {
     }
 }
 
-/// A row that is missing has left its part empty.
-fn parse(text: &str) -> Option<Reply> {
+/// The database's incarnation comes first. A row that is missing has left its part empty.
+fn parse(text: &str) -> Option<(&str, Reply)> {
     fn numbers<const N: usize>(part: &str) -> Option<[u64; N]> {
         let numbers =
             Option::<Vec<_>>::from_iter(part.split_whitespace().map(|it| it.parse().ok()))?;
@@ -217,11 +235,11 @@ fn parse(text: &str) -> Option<Reply> {
     fn rows<T: borsh::BorshDeserialize>(part: &str) -> Option<Vec<T>> {
         part.split_whitespace().map(|it| decode(it).ok()).collect()
     }
-    let [promise, turn, committed, blocks, flights] =
+    let [incarnation, promise, turn, committed, blocks, flights] =
         Vec::from_iter(text.split(';')).try_into().ok()?;
     let ([close_time_ms, ledger], [number, token, is_reserved]) =
         (numbers(promise)?, numbers(turn)?);
-    Some(Reply {
+    let reply = Reply {
         is_committed: !committed.is_empty(),
         may_write: is_reserved == 0,
         last_turn: TurnName { number, token },
@@ -232,5 +250,6 @@ fn parse(text: &str) -> Option<Reply> {
         floor: None,
         flights: rows(flights)?,
         blocks: rows(blocks)?,
-    })
+    };
+    Some((incarnation, reply))
 }

@@ -15,7 +15,7 @@ pub enum Fact {
     Deal(Option<Hash>, Deal),
     Refusal(Key, Fate),
     /// It is void if the money came within its ledger, and then a later record may decide the key.
-    Shortfall(Key),
+    Shortfall(Key, Customer, Money),
     /// With the number of its first row.
     Payout(PayoutId, OrderNumber),
     /// If this ends the transfer, its orders are refused for good.
@@ -63,7 +63,17 @@ fn fact_of(firm: Firm, transfer: Option<Hash>, record: &Record) -> anyhow::Resul
     Ok(match record {
         Record::Deal(deal) => Some(Fact::Deal(transfer, deal_of(firm, deal)?)),
         Record::Refusal(it) => Some(Fact::Refusal(key_of(&it.key)?, fate(it.reason))),
-        Record::Shortfall(it) => Some(Fact::Shortfall(key_of(&it.key)?)),
+        Record::Shortfall(it) => {
+            let attempt = it.attempt.as_ref().context("it names no payer")?;
+            let trellis_books::Money { asset, amount } = attempt.money;
+            let payer = Customer::with_id(firm, attempt.customer.as_str())
+                .context("its customer is not the lab's")?;
+            Some(Fact::Shortfall(
+                key_of(&it.key)?,
+                payer,
+                Money { asset, amount },
+            ))
+        }
         Record::Cancellation(it) => it
             .reason
             .map(|reason| Fact::Cancellation(it.transfer, fate(reason))),

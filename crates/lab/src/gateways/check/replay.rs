@@ -1,6 +1,6 @@
 //! What the firms' logs add up to. It shares no rule with a gateway's posting, so a mistake there cannot hide itself.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::Outcome;
@@ -27,7 +27,14 @@ pub struct Replay {
     pub findings: Findings,
     open: HashMap<(Firm, Hash), Transfer>,
     /// Those whose fate is only a shortfall's. If a back end was told it, another fate breaks that answer.
-    short: HashSet<Key>,
+    short: HashMap<Key, Shortfall>,
+}
+
+#[derive(Clone)]
+struct Shortfall {
+    ledger: u64,
+    payer: Customer,
+    money: Money,
 }
 
 #[derive(Clone, Default)]
@@ -62,9 +69,16 @@ impl Replay {
             Fact::Deal(Some(id), deal) => self.open.entry((firm, id)).or_default().deals.push(deal),
             Fact::Payout(id, first) => _ = self.payouts.insert(id, first),
             Fact::Refusal(key, fate) => self.decide(key, fate),
-            Fact::Shortfall(key) => {
+            Fact::Shortfall(key, payer, money) => {
                 self.decide(key, Fate::InsufficientFunds);
-                self.short.insert(key);
+                self.short.insert(
+                    key,
+                    Shortfall {
+                        ledger,
+                        payer,
+                        money,
+                    },
+                );
             }
             Fact::Cancellation(id, fate) => {
                 if let Some(transfer) = self.open.get_mut(&(firm, id)) {
@@ -135,11 +149,29 @@ impl Replay {
 
     fn decide(&mut self, key: Key, fate: Fate) {
         if let Some(earlier) = self.fates.insert(key, fate)
-            && !self.short.remove(&key)
+            && !self
+                .short
+                .remove(&key)
+                .is_some_and(|it| self.may_be_void(&it))
         {
             let what = format!("the ledger has {key:?} as {earlier:?}, and again as {fate:?}");
             self.findings.violate(Promise::PaidOnce, what);
         }
+    }
+
+    /// Whether its payer had the money by the end of its ledger. Only the host of that payer's firm can tell.
+    fn may_be_void(
+        &self,
+        Shortfall {
+            ledger,
+            payer,
+            money,
+        }: &Shortfall,
+    ) -> bool {
+        let history = self.histories.get(payer).into_iter().flatten();
+        let held = history.take_while(|it| it.0 <= *ledger).last();
+        !self.own.contains(&payer.firm)
+            || held.is_some_and(|it| it.1[usize::from(money.asset)] >= money.amount as i64)
     }
 
     fn change(&mut self, ledger: u64, customer: Customer, money: Money, sign: i64) {
