@@ -48,6 +48,8 @@ Those rows tell a twin, or a restarted gateway, that a name is missing. One row 
 A twin could make the offers again, and would pay after one more ledger. But an offer needs the append's id, the path of its binding and any quote, and the books have none of them.
 So the twin cancels, which takes two. It must not do that to a gateway that only waits for a slow partner, and the books do not say who initiated a transfer. It therefore cancels only while no other gateway shows life. Of three gateways, the other two still wait 10 s.
 
+That rule first missed a copy on another database, which shows no life here. In the outside check's treasury trial, two copies cancelled each other's transfers about a thousand times in two minutes, and six never ended. An orphan must now have its details in this database.
+
 ## What failed
 
 Before a save notes which details are missing, it could ask for them by their hashes alone, and send JSON only for the rest. The two statements took 8.6 and 10.9 µs an order, and the one had taken 19.4. It was taken out.

@@ -31,15 +31,6 @@ pub trait EncodedTable {
 
     /// See [`Table::rows`]. Each comes after its key.
     fn encoded_rows(&self) -> Vec<(Vec<u8>, Vec<u8>)>;
-
-    /// See [`Table::note_change`]. The row is a new one.
-    fn note_encoded(&mut self, row: &[u8]) -> io::Result<()>;
-
-    /// The same for a row that may replace another.
-    fn note_replacement(&mut self, row: &[u8]) -> io::Result<()>;
-
-    /// The same for a key that no longer has a row.
-    fn note_removal(&mut self, key: &[u8]) -> io::Result<()>;
 }
 
 impl<R: Row> EncodedTable for Table<R> {
@@ -64,21 +55,6 @@ impl<R: Row> EncodedTable for Table<R> {
 
     fn encoded_rows(&self) -> Vec<(Vec<u8>, Vec<u8>)> {
         Vec::from_iter(self.rows().map(|it| (encode(&it.key()), encode(it))))
-    }
-
-    fn note_encoded(&mut self, row: &[u8]) -> io::Result<()> {
-        self.note_change(None, borsh::from_slice(row)?);
-        Ok(())
-    }
-
-    fn note_replacement(&mut self, row: &[u8]) -> io::Result<()> {
-        self.put(borsh::from_slice(row)?);
-        Ok(())
-    }
-
-    fn note_removal(&mut self, key: &[u8]) -> io::Result<()> {
-        self.remove(&borsh::from_slice(key)?);
-        Ok(())
     }
 }
 
