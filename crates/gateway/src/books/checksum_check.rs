@@ -7,7 +7,7 @@ use trellis_books::DAY_MS;
 use trellis_books::rows::Head;
 
 use super::checksum::{Checksum, Sum};
-use super::saving::lock_head;
+use super::save::lock_head;
 use super::{Books, read_head};
 use crate::database::{Result, Session};
 

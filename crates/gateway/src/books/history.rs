@@ -3,7 +3,7 @@
 use trellis_books::rows::{Counterparty, Entry};
 use trellis_books::{Posted, Text};
 
-use super::tables::{ROWS_IN_A_STATEMENT, Write, encode};
+use super::tables::{Part, ROWS_IN_A_STATEMENT, Write, encode};
 use crate::database::Columns;
 use crate::model::name_of;
 
@@ -35,30 +35,44 @@ fn add_entry(row: &mut Columns, entry: &Entry) {
         .optional_text("details", entry.details);
 }
 
-pub fn prepare(posted: &Posted, send: &impl Fn(Write)) {
-    let insert = |table, rows, conflict: &str| send(Write::Insert(table, rows, conflict.into()));
-    // In the order of their index, whose pages are then still in the processor's cache.
-    let mut by_customer = Vec::from_iter(&posted.entries);
-    by_customer.sort_by_key(|it| &it.customer);
-    for part in by_customer.chunks(ROWS_IN_A_STATEMENT) {
-        let mut entries = Columns::default();
-        part.iter().for_each(|it| add_entry(entries.row(), it));
-        insert("posted_entries", entries, "");
+pub fn prepare(posted: &Posted, part: Part, send: &impl Fn(Write)) {
+    match part {
+        Part::New => prepare_new(posted, send),
+        Part::Gone => {}
+        Part::Changed => send(days_of(posted)),
     }
-    let [mut events, mut days, mut alarms] = [(); 3].map(|()| Columns::default());
-    for it in &posted.events {
-        events
-            .row()
-            .integer("ledger", it.ledger.sequence)
-            .integer("events", it.events.len() as u64)
-            .text("body", encode(it));
-    }
+}
+
+fn days_of(posted: &Posted) -> Write {
+    let mut days = Columns::default();
     for ((day, asset), it) in &posted.days {
         days.row()
             .integer("day", *day)
             .integer("asset", *asset)
             .amount("opening", it.opening)
             .amount("closing", it.closing);
+    }
+    let later = "ON CONFLICT (day, asset) DO UPDATE SET closing = excluded.closing";
+    Write::Insert("posted_days", days, later.into())
+}
+
+fn prepare_new(posted: &Posted, send: &impl Fn(Write)) {
+    let insert = |table, rows| send(Write::Insert(table, rows, String::new()));
+    // In the order of their index, whose pages are then still in the processor's cache.
+    let mut by_customer = Vec::from_iter(&posted.entries);
+    by_customer.sort_by_key(|it| &it.customer);
+    for part in by_customer.chunks(ROWS_IN_A_STATEMENT) {
+        let mut entries = Columns::default();
+        part.iter().for_each(|it| add_entry(entries.row(), it));
+        insert("posted_entries", entries);
+    }
+    let [mut events, mut alarms] = [(); 2].map(|()| Columns::default());
+    for it in &posted.events {
+        events
+            .row()
+            .integer("ledger", it.ledger.sequence)
+            .integer("events", it.events.len() as u64)
+            .text("body", encode(it));
     }
     for it in &posted.alarms {
         alarms
@@ -67,8 +81,6 @@ pub fn prepare(posted: &Posted, send: &impl Fn(Write)) {
             .integer("place", it.place)
             .text("body", encode(it));
     }
-    let later = "ON CONFLICT (day, asset) DO UPDATE SET closing = excluded.closing";
-    insert("posted_events", events, "");
-    insert("posted_days", days, later);
-    insert("posted_alarms", alarms, "");
+    insert("posted_events", events);
+    insert("posted_alarms", alarms);
 }

@@ -48,16 +48,27 @@ impl PuttingBack {
             let mut session = self.database.transaction().await?;
             let lock = session.either("SELECT 1 FROM posted_head FOR UPDATE", "SELECT 1");
             session.execute(lock, vec![]).await?;
-            match self.advance(&mut session).await {
-                Ok(true) => session.commit().await?,
-                Ok(false) => return Ok(session),
-                // Money does not wait for details.
-                Err(error @ DatabaseError::Spare(_)) => {
-                    tracing::warn!(%error, "cannot look for lost details");
-                    return Ok(session);
-                }
-                Err(error) => return Err(error),
+            if !self.try_to_advance(&mut session).await? {
+                return Ok(session);
             }
+            session.commit().await?;
+        }
+    }
+
+    /// The same in a transaction that has locked the head, and can lack only what has come since the last save.
+    pub async fn catch_up_in(&self, session: &mut Session) -> Result<()> {
+        while self.try_to_advance(session).await? {}
+        Ok(())
+    }
+
+    /// Money does not wait for details.
+    async fn try_to_advance(&self, session: &mut Session) -> Result<bool> {
+        match self.advance(session).await {
+            Err(error @ DatabaseError::Spare(_)) => {
+                tracing::warn!(%error, "cannot look for lost details");
+                Ok(false)
+            }
+            advanced => advanced,
         }
     }
 

@@ -8,7 +8,7 @@ use trellis_books::rows::{BaseSeen, Head};
 
 use super::admission::salvage;
 use super::opening::found;
-use super::saving::lock_head;
+use super::save::lock_head;
 use super::tables::{self, decode};
 use super::{Books, Checkpoint, Fork, Opening, ShowProgress, Trust};
 use crate::SetupError;

@@ -1,22 +1,22 @@
-//! The transaction that saves posted ledgers. All that they change is committed with the head, so the database always has the
-//! books as one ledger left them, and each ledger is saved exactly once, whichever gateway gets to it first.
+//! The task that saves posted ledgers. Each is saved exactly once, by whichever gateway first locks the head.
+//!
+//! One connection to PostgreSQL can do only so much, and about half of that is inserting new rows. So while much waits, saves
+//! **overlap:** the next inserts its new rows on a second connection, and only then waits for the head. It goes on only if that is
+//! the head which the one before was to leave.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::mpsc;
-use tokio::task::{JoinError, block_in_place, spawn_blocking};
 use tokio::time::{Instant, sleep};
 use trellis_books::rows::Head;
+use trellis_engine::{Place, Step};
 
-use super::checksum::Checksum;
 use super::memory::Progress;
 use super::putting_back::PuttingBack;
-use super::tables::{decode, encode};
-use super::working::{Unsaved, WorkingSet};
-use super::{erasures, history, tables};
-use crate::database::{Database, DatabaseError, Result, Session, tallies};
+use super::save::{Save, lock_head};
+use super::working::WorkingSet;
+use crate::database::{Database, DatabaseError, Result};
 use crate::keys::Keys;
 
 /// A transaction takes no more ledgers once it has this many rows, which is about a second's work. The more it takes, the fewer
@@ -24,8 +24,11 @@ use crate::keys::Keys;
 const MOST_ROWS: usize = 125_000;
 /// Payments wait for SQLite's one writer.
 const MOST_SQLITE_ROWS: usize = 50_000;
-/// PostgreSQL's tallies grow only by a few rows for each connection. SQLite's are gathered in each save.
-const STEPS_IN_A_GATHERING: u64 = 256;
+/// Fewer wait for the save under way to end, and for more to join them.
+const LEAST_OVERLAPPING_ROWS: usize = if cfg!(test) { 1 } else { 10_000 };
+/// A twin that locked the head between two saves that overlap would deadlock with the second, and PostgreSQL would end one of them
+/// after a second. So none overlap until this many in a row have found that no twin has saved.
+const SAVES_ALONE: u32 = if cfg!(test) { 4 } else { 32 };
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 pub struct Saver {
@@ -37,126 +40,117 @@ pub struct Saver {
     pub progress: Arc<Progress>,
 }
 
+/// A save that has locked that head, and has deleted its rows.
+struct Locked {
+    save: Save,
+    before: Arc<Head>,
+    began: Instant,
+}
+
 impl Saver {
     pub async fn run(self) -> Infallible {
-        let mut announced = 0;
+        let (mut announced, mut alone) = (0, 0);
         loop {
             self.working.until(|lag| lag.posted > announced).await;
-            let began = Instant::now();
-            let outcome = self.save().await;
-            self.progress
-                .saving_seconds
-                .observe(began.elapsed().as_secs_f64());
-            match &outcome {
-                Ok(Some((step, head))) => self.working.note_saved(*step, head.clone()),
-                Ok(None) => {}
-                Err(_) => self.working.forget_unsaved().await,
-            }
-            announced = self.working.with_backlog(|it| {
-                (self.progress).announce(it.saved_head(), self.database.freshness());
-                it.lag().saved
-            });
-            if let Err(error) = outcome {
+            if let Err(error) = self.save_all(&mut alone).await {
                 tracing::warn!(%error, "cannot save the books");
+                alone = 0;
+                self.working.forget_unsaved().await;
+                self.announce();
                 sleep(PAUSE_AFTER_FAILURE).await;
             }
+            announced = self.announce();
         }
     }
 
-    /// Returns how far the database has come, unless memory has had to start again.
-    async fn save(&self) -> Result<Option<(u64, Arc<Head>)>> {
-        let saved = self.working.lag().saved;
+    /// One save, and those that overlap it. After an error, memory must start again.
+    async fn save_all(&self, alone: &mut u32) -> Result<()> {
+        let mut next = self.begin(alone).await?;
+        while let Some(Locked {
+            save,
+            before,
+            began,
+        }) = next
+        {
+            let (step, head) = (save.unsaved.step, save.unsaved.head.clone());
+            let may_overlap = *alone >= SAVES_ALONE
+                && self.database.is_postgres()
+                && save.unsaved.posted.erased.is_empty();
+            let end = async {
+                save.end(&before, &self.keys, &self.firm).await?;
+                (self.progress.saving_seconds).observe(began.elapsed().as_secs_f64());
+                self.working.note_saved(step, head.clone());
+                self.announce();
+                Ok::<_, DatabaseError>(())
+            };
+            let begin_next = async {
+                match may_overlap {
+                    true => self.begin_after(step, head.clone()).await,
+                    false => Ok(None),
+                }
+            };
+            // A failure of the second must not cut the first short.
+            let (ended, begun) = tokio::join!(end, begin_next);
+            next = ended.and(begun)?;
+        }
+        Ok(())
+    }
+
+    /// `None` if there is nothing to write.
+    async fn begin(&self, alone: &mut u32) -> Result<Option<Locked>> {
+        let (began, saved) = (Instant::now(), self.working.lag().saved);
         let mut session = self.putting_back.begin().await?;
         let head = lock_head(&mut session).await?;
         let most_rows = session.either(MOST_ROWS, MOST_SQLITE_ROWS);
         let taken = (self.working).with_backlog(|it| it.take_after(&head, most_rows));
+        let is_own = taken.as_ref().is_some_and(|it| it.0 == saved);
+        *alone = if is_own { alone.saturating_add(1) } else { 0 };
         let Some((step, ledgers)) = taken else {
             drop(session);
             self.working.meet(head, saved).await;
             return Ok(None);
         };
-        let Some(unsaved) = block_in_place(|| ledgers.into_iter().reduce(Unsaved::then)) else {
+        if ledgers.is_empty() {
             // A twin has saved them, but only this transaction has what was put back.
             session.commit().await?;
-            return Ok(Some((step, head.into())));
-        };
-        let (saved, unsaved) = ((unsaved.step, unsaved.head.clone()), Arc::new(unsaved));
-        let checksum = Checksum(&self.keys);
-        let sum = checksum.read_or_begin(&mut session, &head).await?;
-        let (keys, changed) = (self.keys.clone(), unsaved.clone());
-        let sum = spawn_blocking(move || Checksum(&keys).follow(sum, &changed.changes.balances));
-        self.write(&mut session, &unsaved).await?;
-        let sum = sum.await.map_err(cut_short)?;
-        checksum.write(&mut session, &unsaved.head, sum).await?;
-        spawn_blocking(move || drop(unsaved));
-        if !self.database.is_postgres()
-            || step / STEPS_IN_A_GATHERING != saved.0 / STEPS_IN_A_GATHERING
-        {
-            tallies::gather(&mut session).await?;
+            self.working.note_saved(step, head.into());
+            return Ok(None);
         }
-        session.commit().await?;
-        Ok(Some(saved))
+        let (mut save, before) = (Save::begin(session, ledgers).await?, head.into());
+        save.delete().await?;
+        Ok(Some(Locked {
+            save,
+            before,
+            began,
+        }))
     }
 
-    async fn write(&self, session: &mut Session, unsaved: &Arc<Unsaved>) -> Result<()> {
-        let Unsaved {
-            head,
-            changes,
-            posted,
-            trust,
-            ..
-        } = &**unsaved;
-        erasures::begin(session, &posted.erased).await?;
-        write_rows(session, unsaved.clone()).await?;
-        super::addresses::close_blocks(session, &changes.addresses).await?;
-        // Before an erased customer's name is deleted as replaced, so that it is noted as erased.
-        erasures::erase(session, &posted.erased).await?;
-        erasures::follow_deals(
-            session,
-            &changes.transfers,
-            &posted.erased,
-            head.close_time_ms,
-        )
-        .await?;
-        tables::follow(session, changes).await?;
-        super::remittances::follow(session, posted, &self.firm).await?;
-        if let Some(trust) = trust {
-            let params = vec![encode(trust).as_str().into()];
-            session
-                .execute("UPDATE network SET trust = $1", params)
-                .await?;
+    /// While the save that ends with that `step` and the head `before` is under way.
+    async fn begin_after(&self, step: Step, before: Arc<Head>) -> Result<Option<Locked>> {
+        let (began, rows) = (Instant::now(), LEAST_OVERLAPPING_ROWS..MOST_ROWS);
+        let ledgers = self.working.with_backlog(|it| it.take_next(step, rows));
+        if ledgers.is_empty() {
+            return Ok(None);
         }
-        let params = vec![head.last.sequence.into(), encode(&**head).as_str().into()];
-        session
-            .execute("UPDATE posted_head SET ledger = $1, body = $2", params)
-            .await
+        let mut save = Save::begin(self.database.transaction().await?, ledgers).await?;
+        if Place::of(&lock_head(&mut save.session).await?) != Place::of(&before) {
+            let what = "a head that the last save did not leave";
+            return Err(DatabaseError::Unexpected(what.into()));
+        }
+        self.putting_back.catch_up_in(&mut save.session).await?;
+        save.delete().await?;
+        Ok(Some(Locked {
+            save,
+            before,
+            began,
+        }))
     }
-}
 
-/// Another thread encodes each statement while the database runs the one before.
-async fn write_rows(session: &mut Session, unsaved: Arc<Unsaved>) -> Result<()> {
-    let (sender, mut writes) = mpsc::unbounded_channel();
-    let encoding = spawn_blocking(move || {
-        let send = |write| _ = sender.send(write);
-        tables::prepare(&unsaved.changes, &send);
-        history::prepare(&unsaved.posted, &send);
-    });
-    while let Some(write) = writes.recv().await {
-        write.run(session).await?;
+    /// Returns the last step that is saved.
+    fn announce(&self) -> Step {
+        self.working.with_backlog(|it| {
+            (self.progress).announce(it.saved_head(), self.database.freshness());
+            it.lag().saved
+        })
     }
-    encoding.await.map_err(cut_short)
-}
-
-fn cut_short(failure: JoinError) -> DatabaseError {
-    DatabaseError::Unexpected(format!("a save that was cut short: {failure}"))
-}
-
-/// Excludes other transactions that save, until this one ends.
-pub async fn lock_head(session: &mut Session) -> Result<Head> {
-    let sql = format!(
-        "SELECT body FROM posted_head {}",
-        session.either("FOR UPDATE", "")
-    );
-    let (body,): (String,) = session.one(&sql, vec![]).await?;
-    decode(&body)
 }

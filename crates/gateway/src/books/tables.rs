@@ -54,6 +54,15 @@ macro_rules! on_each_table {
 }
 pub(super) use on_each_table;
 
+/// The statements of a save, in their order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Part {
+    /// They insert rows that no earlier save leaves, so they need no lock.
+    New,
+    Gone,
+    Changed,
+}
+
 /// One statement of a save.
 pub enum Write {
     /// With its table and its `ON CONFLICT` clause.
@@ -72,8 +81,8 @@ impl Write {
     }
 }
 
-pub fn prepare(tables: &Tables, send: &impl Fn(Write)) {
-    on_each_table!(tables, table => prepare_table(table, send));
+pub fn prepare(tables: &Tables, part: Part, send: &impl Fn(Write)) {
+    on_each_table!(tables, table => prepare_table(table, part, send));
 }
 
 /// Brings up to date what depends on those rows, once they are written.
@@ -151,36 +160,31 @@ pub async fn setting(session: &mut Session, name: SettingName) -> Result<Option<
     Ok(found.map(|it| it.setting))
 }
 
-fn prepare_table<R: Stored>(table: &Table<R>, send: &impl Fn(Write)) {
-    let (mut new, mut changed, mut deleted) = (Vec::new(), Vec::new(), Vec::new());
-    for change in table.changes() {
-        match change.row {
-            Some(row) if change.is_new => new.push((change.key, row)),
-            Some(row) => changed.push((change.key, row)),
-            None => deleted.push(R::id(change.key)),
+fn prepare_table<R: Stored>(table: &Table<R>, part: Part, send: &impl Fn(Write)) {
+    let conflict = match part {
+        Part::New => String::new(),
+        Part::Gone => {
+            let gone = table.changes().filter(|it| it.row.is_none());
+            let ids = Vec::from_iter(gone.map(|it| R::id(it.key)));
+            let delete = |ids: &[String]| send(Write::Delete(by_id::<R>(), ids.into()));
+            return ids.chunks(ROWS_IN_A_STATEMENT).for_each(delete);
         }
-    }
-    let columns = ["body"].iter().chain(R::CHANGING);
-    let sets = Vec::from_iter(columns.map(|name| format!("{name} = excluded.{name}"))).join(", ");
-    for (rows, conflict) in [
-        (new, String::new()),
-        (changed, format!("ON CONFLICT (id) DO UPDATE SET {sets}")),
-    ] {
-        for part in rows.chunks(ROWS_IN_A_STATEMENT) {
-            let mut columns = Columns::default();
-            for (key, row) in part {
-                row.columns(
-                    columns
-                        .row()
-                        .text("id", R::id(key))
-                        .text("body", encode(row)),
-                );
-            }
-            send(Write::Insert(R::TABLE, columns, conflict.clone()));
+        Part::Changed => {
+            let columns = ["body"].iter().chain(R::CHANGING);
+            let sets = Vec::from_iter(columns.map(|name| format!("{name} = excluded.{name}")));
+            format!("ON CONFLICT (id) DO UPDATE SET {}", sets.join(", "))
         }
-    }
-    for part in deleted.chunks(ROWS_IN_A_STATEMENT) {
-        send(Write::Delete(by_id::<R>(), part.into()));
+    };
+    let changes = (table.changes()).filter(|it| it.is_new == (part == Part::New));
+    let mut rows = Vec::from_iter(changes.filter_map(|it| Some((R::id(it.key), it.row?))));
+    // In the order of their index, whose pages are then still in the processor's cache.
+    rows.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+    for rows in rows.chunks(ROWS_IN_A_STATEMENT) {
+        let mut columns = Columns::default();
+        for (id, row) in rows {
+            row.columns(columns.row().text("id", id).text("body", encode(row)));
+        }
+        send(Write::Insert(R::TABLE, columns, conflict.clone()));
     }
 }
 

@@ -584,6 +584,65 @@ async fn a_rebuild_that_is_run_again_tells_of_the_ledgers_that_its_first_run_fou
     assert_eq!(books.unsaved().await.unwrap(), None);
 }
 
+/// Leaves one save waiting for the returned transaction, and a second, which has inserted its entries, waiting for the first.
+/// Also returns the first one's process.
+async fn overlap_two_saves(it: &mut Stage) -> (Session, i32) {
+    async fn hold(books: &Books, sql: &str) -> Session {
+        let mut session = books.database.transaction().await.unwrap();
+        session.execute(sql, vec![]).await.unwrap();
+        session
+    }
+    async fn waiting_in(books: &Books, statement: &str) -> i32 {
+        let sql = format!(
+            "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND backend_xid IS NOT NULL
+             AND wait_event_type = 'Lock' AND query LIKE '%{statement}%'"
+        );
+        for _ in 0..400 {
+            let mut session = books.database.even_if_behind().read().await.unwrap();
+            if let Some((pid,)) = session.first(&sql, vec![]).await.unwrap() {
+                return pid;
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        panic!("no transaction that has written waits in {statement}");
+    }
+    let pay = async |it: &mut Stage, key| {
+        let append = it.write(vec![payment(key, "ann", "bob", usd(1))]).await;
+        it.net.accept(&[append]);
+        post_all(&it.books, &it.net).await;
+    };
+    it.change(Change::from(NORTH.profile("bob"))).await;
+    let entries = hold(&it.books, "LOCK posted_entries IN SHARE MODE").await;
+    let checksum = hold(&it.books, "SELECT 1 FROM balance_checksum FOR UPDATE").await;
+    pay(it, "first").await;
+    waiting_in(&it.books, "INSERT INTO posted_entries").await;
+    pay(it, "second").await;
+    drop(entries);
+    let first = waiting_in(&it.books, "INSERT INTO balance_checksum").await;
+    waiting_in(&it.books, "FROM posted_head FOR UPDATE").await;
+    (checksum, first)
+}
+
+async fn saves_that_overlap_leave_the_same_books(mut it: Stage) {
+    drop(overlap_two_saves(&mut it).await);
+    it.books.saved().await;
+    it.check().await.unwrap();
+    assert_eq!(it.model.balance("bob", USD).amount, 2);
+}
+
+async fn a_save_commits_nothing_if_the_one_that_it_overlaps_fails(mut it: Stage) {
+    let (mut held, first) = overlap_two_saves(&mut it).await;
+    let saved = it.books.postings().borrow().clone();
+    let sql = format!("SELECT pg_terminate_backend({first}, 4000)");
+    held.execute(&sql, vec![]).await.unwrap();
+    drop(held);
+    it.books.saved().await;
+    assert_eq!(it.books.head().await.unwrap(), *saved);
+    catch_up(&it.books, &it.net).await;
+    it.check().await.unwrap();
+    assert_eq!(it.model.balance("bob", USD).amount, 2);
+}
+
 const NO_LEDGERS: RangeInclusive<u64> = RangeInclusive::new(1, 0);
 
 async fn start_over(books: &Books) {
@@ -603,7 +662,7 @@ async fn start_over(books: &Books) {
 /// In tests the working set evicts rows whenever it may.
 async fn ledgers_that_wait_to_be_saved_are_decided_from_and_saved_as_one(mut it: Stage) {
     let mut held = it.books.database.transaction().await.unwrap();
-    saving::lock_head(&mut held).await.unwrap();
+    save::lock_head(&mut held).await.unwrap();
     let saved = it.books.head().await.unwrap();
     let mut requests = vec![it.model.changing(Change::from(NORTH.profile("bob")))];
     for round in 0..4 {
@@ -643,7 +702,7 @@ async fn a_reader_of_phone_numbers_learns_of_unsaved_customers_and_of_lost_detai
         .await
         .unwrap();
     let mut held = it.books.database.transaction().await.unwrap();
-    saving::lock_head(&mut held).await.unwrap();
+    save::lock_head(&mut held).await.unwrap();
     let read = async |books: &Books| {
         let find = |Rows { tables, .. }: &mut Rows| {
             (
@@ -769,7 +828,10 @@ async fn postgres(name: &str) -> String {
 }
 
 macro_rules! on_both_databases {
-    ($($name:ident),+) => {
+    ($($name:ident),+; only on PostgreSQL: $($other:ident),+) => {
+        on_both_databases!(@ $($name),+; $($name,)+ $($other),+);
+    };
+    (@ $($name:ident),+; $($all:ident),+) => {
         mod on_sqlite {$(
             #[tokio::test(flavor = "multi_thread")]
             async fn $name() {
@@ -782,8 +844,8 @@ macro_rules! on_both_databases {
         mod on_postgres {$(
             #[tokio::test(flavor = "multi_thread")]
             #[ignore = "`scripts/test postgres` starts a server and runs it"]
-            async fn $name() {
-                super::$name(super::Stage::new(super::postgres(stringify!($name)).await).await).await;
+            async fn $all() {
+                super::$all(super::Stage::new(super::postgres(stringify!($all)).await).await).await;
             }
         )+}
     };
@@ -805,5 +867,8 @@ on_both_databases!(
     a_rebuild_that_is_run_again_tells_of_the_ledgers_that_its_first_run_found_unsaved,
     a_start_learns_addresses_from_their_blocks,
     a_phone_number_that_was_just_read_follows_the_next_ledger,
-    the_books_of_another_account_do_not_open
+    the_books_of_another_account_do_not_open;
+    only on PostgreSQL:
+    saves_that_overlap_leave_the_same_books,
+    a_save_commits_nothing_if_the_one_that_it_overlaps_fails
 );

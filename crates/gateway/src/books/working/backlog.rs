@@ -1,6 +1,7 @@
 //! The posted ledgers that the database lacks.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use trellis_books::rows::Head;
@@ -81,6 +82,22 @@ impl Backlog {
             }
         }
         Some((step, taken))
+    }
+
+    /// The ledgers that follow that `step`, up to the first with an erasure, if they have at least the first of those `rows`. They
+    /// too must then be saved.
+    pub fn take_next(&mut self, step: Step, rows: Range<usize>) -> Vec<Unsaved> {
+        let (mut count, mut found) = (0, 0);
+        for (it, step) in self.unsaved.iter().zip(step + 1..) {
+            if it.step != step || !it.posted.erased.is_empty() || found >= rows.end {
+                break;
+            }
+            (count, found) = (count + 1, found + it.rows());
+        }
+        Vec::from_iter(
+            self.unsaved
+                .drain(..if found < rows.start { 0 } else { count }),
+        )
     }
 
     pub(super) fn note_saved(&mut self, step: Step, head: Arc<Head>) {
