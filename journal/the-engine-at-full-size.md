@@ -63,3 +63,7 @@ From 20,000 on, many orders are refused, so the figures "for an order" in those 
 - **Not the links or the nodes.** An outer link was a quarter full, at 189 bytes an order, and a node used a quarter of a core. Ledgers kept a pace of 6.8 a second.
 
 Loading two million customers took 108 s.
+
+## With saves that overlap
+
+**The question.** Does the same run hold 20,000 once [saves overlap](saves-that-overlap.md), and what gives out next?

@@ -2,10 +2,12 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tokio::runtime::Runtime;
-use trellis_client::Client;
+use trellis_client::api::ErrorCode;
+use trellis_client::{Client, ClientError};
 use trellis_ledger::{Genesis, Ledger, Seal, SecretKey};
 use trellis_node::{DataFolder, open_archive};
 use trellis_replica::History;
@@ -14,6 +16,10 @@ use trellis_store::{
 };
 
 use crate::remote::Access;
+
+/// How long a node may put off one ledger.
+const PATIENCE: Duration = Duration::from_secs(10);
+const PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Source {
     pub genesis: Arc<Genesis>,
@@ -123,11 +129,34 @@ impl Source {
                 .ledger(sequence)?
                 .zip(Some(history.seals(sequence)?)),
             Kind::Api { client, runtime } => {
-                let (bytes, sealed) = runtime.block_on(async {
+                let (bytes, sealed) = runtime.block_on(once_held(async || {
                     tokio::try_join!(client.ledger_bytes(sequence), client.seals(sequence))
-                })?;
+                }))?;
                 borsh::from_slice(&bytes).ok().zip(Some(sealed.seals))
             }
         })
     }
+}
+
+/// A node that has caught up by a snapshot serves at once, and only then fetches the ledgers that it skipped.
+async fn once_held<T>(ask: impl AsyncFn() -> Result<T, ClientError>) -> Result<T, ClientError> {
+    let began = Instant::now();
+    loop {
+        match ask().await {
+            Err(ClientError::Api(it))
+                if it.code == ErrorCode::TryLater && began.elapsed() < PATIENCE =>
+            {
+                tokio::time::sleep(PAUSE).await
+            }
+            reply => return reply,
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_audit_waits_for_a_ledger_that_the_node_is_still_fetching() {
+    let replies = std::cell::RefCell::new(vec![ErrorCode::NotFound, ErrorCode::TryLater]);
+    let ask = async || Err::<(), _>(replies.borrow_mut().pop().unwrap().because("no").into());
+    let last = once_held(ask).await;
+    assert!(matches!(last, Err(ClientError::Api(it)) if it.code == ErrorCode::NotFound));
 }

@@ -38,7 +38,7 @@ impl Books {
         }
     }
 
-    async fn admit_again(&self, empty_since: &mut Option<Instant>) -> Result<()> {
+    pub(super) async fn admit_again(&self, empty_since: &mut Option<Instant>) -> Result<()> {
         let (database, since) = (&self.database, empty_since.take());
         let mut session = setup_transaction(database).await?.without_haste().await?;
         if is_admitted(database, &mut session).await? {

@@ -504,6 +504,7 @@ async fn nobody_is_answered_after_a_failover_until_a_ledger_has_closed(mut it: S
         let mut session = database.turn().await.unwrap();
         session.execute(loss, vec![]).await.unwrap();
         session.commit().await.unwrap();
+        it.books.admit_again(&mut None).await.unwrap();
         assert_eq!([floor(None).await, floor(None).await], [None; 2]);
         while floor(None).await.is_none() {
             close_now(&mut it).await;
