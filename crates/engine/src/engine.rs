@@ -376,7 +376,9 @@ impl Engine {
         if stands_behind && !self.is_ready {
             self.turn_away_jobs(Unanswered::Unready);
         }
-        self.exchanges.is_wanted |= self.is_writer && !is_current;
+        // If its nodes give it no ledgers, a twin may have saved the one that a request waits for.
+        let is_starved = self.out.waiting() > 0 && now_ms >= self.posted_ms + SWEEP_MS;
+        self.exchanges.is_wanted |= self.is_writer && (!is_current || is_starved);
     }
 }
 

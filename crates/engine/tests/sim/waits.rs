@@ -290,3 +290,19 @@ fn posting_waits_while_the_tables_lack_too_many_rows() {
     world.twins[0].heal();
     all_is_well(&mut world);
 }
+
+#[test]
+fn a_twin_that_has_no_node_soon_finds_its_answer_in_the_others_saves() {
+    let mut world = calm(7, 2);
+    world.twins[0].machine.holds.nodes.set(u64::MAX);
+    for number in 0..1_500 {
+        let busy = world.client_of(1);
+        world.background.spawn(async move {
+            busy.clock.sleep(20 * number..20 * number + 1).await;
+            busy.pay(format!("busy {number}"), "cy", Some("cy"), 1)
+                .await;
+        });
+    }
+    let longest_ms = longest_wait(&mut world, 5, |it, _| it.client_of(0));
+    assert!(longest_ms <= 3 * ONE_LEDGER_MS, "{longest_ms} ms");
+}
