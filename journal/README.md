@@ -175,7 +175,8 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [tools-check-before-they-destroy](tools-check-before-they-destroy.md) | The upgrade and `rebuild` check before they change anything |
 | [the-gateways-door](the-gateways-door.md) | Count orders by whom they wait for, and admit what was lately finished, within a horizon that the gateway's own waits shrink |
 | [an-orders-way-in-and-out](an-orders-way-in-and-out.md) | Keep personal details in memory until any erasure, write fresh webhooks from there, and shed orders only for waits that stand |
-| [the-engine-at-full-size](the-engine-at-full-size.md) | No decision: 15,000 orders a second hold within 2 s, and at 20,000 the saving of the largest firm's tables gives out |
+| [the-engine-at-full-size](the-engine-at-full-size.md) | No decision: 15,000 orders a second hold within 2.4 s, and at 20,000 the largest firm's gateway falls behind |
+| [saves-that-overlap](saves-that-overlap.md) | The next save inserts its new rows on a second connection. Saves take half as long, but the highest rate did not rise |
 | [the-switch-to-the-engine](the-switch-to-the-engine.md) | The engine runs over SQL's tables. The private log, the embedded store and the filling, which the next four entries describe, were taken out |
 | [one-owner-and-a-private-log](one-owner-and-a-private-log.md) | One thread owns the books, and all that it asks of the database goes in one kind of statement |
 | [where-the-folder-keeps-its-keys](where-the-folder-keeps-its-keys.md) | In a flat file that is overwritten in place. SQLite was three times slower |

@@ -76,6 +76,5 @@ So even that would give about 120 µs an order. A tally's trigger takes 25 to 30
 | Idea | What it would give, calculated | Why not yet |
 | --- | --- | --- |
 | Save at most every 500 ms | 38 µs, and most dead versions. Today 62% of a save's answers are written again by the next | A reply whose payee's name is late waits for the save, and so does a payout's runner |
-| Overlap two saves. The later one inserts its new rows on a second connection, and locks the head once the earlier has committed | One and a half times the deals a second. Each transaction is still whole ledgers | A twin that gets the lock in between would deadlock with it, so that needs a second lock, and tests |
 | Keep no row for an ended transfer | 480 bytes, which meets that aim, and about 10 µs | That row is what keeps a transfer from being authorized twice, so the rules must change |
 | Payees' names in a table of their own | About 15 µs, and 750 bytes of log | Erasure and every reader of details would change |

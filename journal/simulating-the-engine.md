@@ -38,8 +38,12 @@ Deleting appends again after a failed exchange is also done by the next, which r
 ## What it cannot see
 
 - **The driver is a model.** The exchange's SQL, the saver and the gateway's `Freshness` are written again in `driver.rs` and `database.rs`. The check against a promise from a chain that was given up is the gateway's, and is not there.
-- **A failover may lose a promise,** and a twin that lags could then answer from before a ledger that the other has answered from. The oracle allowed that at first, and an independent reader objected. With the strict oracle, a gateway that starts anew when the turns go back still failed 4 of 200 seeds, in which they had not. It now goes by the server's start and the table's file too. What is left is a crash of PostgreSQL that its postmaster survives, after which the other twin passes the former number of turns before this one looks.
+- **A failover may lose a promise,** and a twin that lags could then answer from before a ledger that the other has answered from. The oracle allowed that at first, and an independent reader objected. With the strict oracle, a gateway that starts anew when the turns go back still failed 4 of 200 seeds, in which they had not. It now goes by the server's start and the table's file too. A mere crash loses no promise, which is committed with a sync.
 - **Nobody makes the offers of an adopted append here.** Its transfers lapse. The first engine handed them over.
 - The firm receives no remittances, and personal details are only phone numbers.
 
 `cargo bench -p trellis-engine --bench owner -- 200000 50000 8` took 20.3 µs of the engine's thread for a payment within the firm, in one run at a load of 85. The first engine took 29 on a quiet machine, at 20,000 a second.
+
+## What it missed
+
+A test of real processes failed once: a twin that gets no ledgers from its node took about 4 s for each payment. The engine began no exchange while it only waited for a ledger, so it found the other twin's saves by chance. No simulated test had timed that twin's own answers. One now does, and took 5.3 s before the mend: while requests wait and nothing has been posted for 250 ms, the engine looks.

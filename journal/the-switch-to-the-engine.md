@@ -41,7 +41,7 @@ Most of an order's time was in HTTP, JSON, tasks, partners' messages and Postgre
 | A start and a new incarnation take a witness | They wait for a ledger that closed since, by the clock, as before | Reads of SQL need that rule anyway, and one rule is enough |
 | Each request has a deadline and a ticket | It has an asker, and is withdrawn once that has gone | Callers already drop requests that they no longer want |
 
-The switch changed one test: the Rust test of twins' turns now plays two exchanges, of which one loses. No test of real processes changed. [At full size](the-engine-at-full-size.md) it carries what the first did, with a p99 at 15,000 that is 0.6 to 1.1 s shorter, though other changes share in that.
+The switch changed one test: the Rust test of twins' turns now plays two exchanges, of which one loses. No test of real processes changed. [At full size](the-engine-at-full-size.md) it carries what the first did, with a p99 at 15,000 that is 0.3 to 1.1 s shorter, though other changes share in that.
 
 ## What that leaves undone
 
