@@ -43,6 +43,21 @@ Most of an order's time was in HTTP, JSON, tasks, partners' messages and Postgre
 
 The switch changed one test: the Rust test of twins' turns now plays two exchanges, of which one loses. No test of real processes changed. [At full size](the-engine-at-full-size.md) it carries what the first did, with a p99 at 15,000 that is 0.3 to 1.1 s shorter, though other changes share in that.
 
+## Old against new
+
+`c65f484a` and the second switch, before saves overlapped, ran in turn on one machine of 32 cores, each with its own lab: `scheme.toml` with `--rate 0.5 --wallets 0.05 --time 0.2`, which is 10,000 orders a second with bursts of 15,000. No run broke a promise of safety, and all missed the aim. A wait of 30 s is an order that was given up.
+
+| Pair | | Within a firm, p99 at peak and in bursts | Remittance | Processor seconds | Seconds that the host withheld |
+| --- | --- | --- | --- | --: | --: |
+| 1 | Old | 10.9, 21.9 | 30, 29.2 | 1,621 | 6 |
+| | New | 1.12, 1.73 | 1.56, 2.33 | 679 | 49 |
+| 2 | Old | 30, 30 | 30, 30 | 1,870 | 1,297 |
+| | New | 8.6, 1.33 | 11.2, 1.75 | 642 | 159 |
+| 3 | Old | 30, 30 | 30, 30 | 1,663 | 1,160 |
+| | New | 3.9, 13.5 | 11.1, 15.4 | 722 | 136 |
+
+The new build ended every order, and the old one left some in each run. **Two of the new runs had a p99 of 11 s or more.** The host was busy in those, but we did not find the cause. A median of 1.5 s beside such a tail looks like the door, which refuses a few orders and then serves them last.
+
 ## What that leaves undone
 
 Books beyond memory. The tables are still keyed by random ids, so saving slows once their indexes outgrow the database's memory. [The filling](filling-sql.md) is the design for that.
