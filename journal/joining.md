@@ -23,3 +23,8 @@
 - A sponsor's unlisted firms share the rate of requests, the look-ups and the names. The allowance of unpaid payees is still for each name, since it is matched with that name's payments.
 - Look-ups and quotes do not show terms, and the reason code is only in the message.
 - The tests have six firms, and not 301. Each partner still costs a query a second for lost details.
+
+## A card that was confirmed just now
+
+The test of a move failed once in three runs of all tests. A gateway read the cards at once for an unknown name, and got those from before the move. By the code, a survey had only to be as new as the saved books, and needs ordinary seals, which follow a confirmation. So a firm that had just published could have got `unknown_firm`.
+A survey now waits up to 2 s for the newest ledger that any listed node claims. A liar can only cost it those 2 s. No test stages that race on purpose.

@@ -9,7 +9,9 @@
 | [Append only, and fold balances later](filling-sql.md) | The quickest, but it changes the layout that all queries read |
 | **The next save inserts its new rows on a second connection, and then waits for the head** | Chosen. Each transaction is still whole ledgers, and they commit in order |
 
-**What can go wrong.** A new row of the second save may have the key of one that the first deletes, so the second begins only after the first has deleted. An erasure covers all that the tables name, so a save with one overlaps nothing. A twin that got the head between the two would deadlock with the second, so saves overlap only after 32 in a row that no twin has come between. Twins under load therefore gain nothing.
+**What can go wrong.** A new row of the second save may have the key of one that the first deletes, so the second begins only after the first has deleted. An erasure covers all that the tables name, so a save with one overlaps nothing. A twin that got the head between the two would deadlock with the second, so saves overlap only after 32 in a row that no twin has come between. Twins under load therefore gain nothing. A twin that starts during a run of overlapping saves can still deadlock with one. If PostgreSQL then ends the twin's transaction, that can repeat, at a second each time. No test stages this.
+
+An independent reader found that the first version counted a missing checksum after the new balances were in, and so called sound books forged.
 
 | One run each, at full size | 5,000 | 10,000 | 15,000 | 20,000 |
 | --- | --: | --: | --: | --: |

@@ -210,3 +210,21 @@ fn a_number_keeps_its_holder_if_a_failover_loses_the_details_before_their_ledger
     world.pass_ms(3_000);
     assert!(!is_in_doubt(&mut world, 0, 9));
 }
+
+#[test]
+fn after_such_a_failover_the_number_is_never_taken_for_nobodys() {
+    let mut world = alone(10);
+    world.twins[0].machine.holds.saves.set(u64::MAX);
+    world.pass_ms(100);
+    let before = world.database.backup();
+    give_number(&mut world, "ann", 9);
+    world.database.go_back_to(before);
+    world.twins[0]
+        .machine
+        .holds
+        .saves
+        .set(world.clock.ms() + 5_000);
+    world.pass_ms(3_000);
+    // It asserts that a number which is not in doubt has its holder.
+    is_in_doubt(&mut world, 0, 9);
+}

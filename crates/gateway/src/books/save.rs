@@ -7,7 +7,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::task::{JoinError, JoinHandle, spawn_blocking};
 use trellis_books::rows::Head;
 
-use super::checksum::Checksum;
+use super::checksum::{Checksum, Sum};
 use super::tables::{Part, Write, decode, encode};
 use super::working::Unsaved;
 use super::{erasures, history, tables};
@@ -64,11 +64,10 @@ impl Save {
         run_all(&mut self.session, &mut self.gone).await
     }
 
-    /// `before` is the head that it has locked.
-    pub async fn end(mut self, before: &Head, keys: &Arc<Keys>, firm: &str) -> Result<()> {
+    /// `sum` is the checksum at the head that it has locked.
+    pub async fn end(mut self, sum: Sum, keys: &Arc<Keys>, firm: &str) -> Result<()> {
         self.delete().await?;
         let (session, unsaved, checksum) = (&mut self.session, self.unsaved, Checksum(keys));
-        let sum = checksum.read_or_begin(session, before).await?;
         let (own_keys, rows) = (keys.clone(), unsaved.clone());
         let sum = spawn_blocking(move || Checksum(&own_keys).follow(sum, &rows.changes.balances));
         run_all(session, &mut self.changed).await?;

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 use trellis_books::rows::Head;
 use trellis_engine::{Place, Step};
 
+use super::checksum::{Checksum, Sum};
 use super::memory::Progress;
 use super::putting_back::PuttingBack;
 use super::save::{Save, lock_head};
@@ -40,10 +41,10 @@ pub struct Saver {
     pub progress: Arc<Progress>,
 }
 
-/// A save that has locked that head, and has deleted its rows.
+/// A save that has locked the head, and has deleted its rows.
 struct Locked {
     save: Save,
-    before: Arc<Head>,
+    sum: Sum,
     began: Instant,
 }
 
@@ -66,18 +67,13 @@ impl Saver {
     /// One save, and those that overlap it. After an error, memory must start again.
     async fn save_all(&self, alone: &mut u32) -> Result<()> {
         let mut next = self.begin(alone).await?;
-        while let Some(Locked {
-            save,
-            before,
-            began,
-        }) = next
-        {
+        while let Some(Locked { save, sum, began }) = next {
             let (step, head) = (save.unsaved.step, save.unsaved.head.clone());
             let may_overlap = *alone >= SAVES_ALONE
                 && self.database.is_postgres()
                 && save.unsaved.posted.erased.is_empty();
             let end = async {
-                save.end(&before, &self.keys, &self.firm).await?;
+                save.end(sum, &self.keys, &self.firm).await?;
                 (self.progress.saving_seconds).observe(began.elapsed().as_secs_f64());
                 self.working.note_saved(step, head.clone());
                 self.announce();
@@ -116,13 +112,11 @@ impl Saver {
             self.working.note_saved(step, head.into());
             return Ok(None);
         }
-        let (mut save, before) = (Save::begin(session, ledgers).await?, head.into());
+        // First, since it may have to count the balances as they are at that head.
+        let sum = (Checksum(&self.keys).read_or_begin(&mut session, &head)).await?;
+        let mut save = Save::begin(session, ledgers).await?;
         save.delete().await?;
-        Ok(Some(Locked {
-            save,
-            before,
-            began,
-        }))
+        Ok(Some(Locked { save, sum, began }))
     }
 
     /// While the save that ends with that `step` and the head `before` is under way.
@@ -133,17 +127,15 @@ impl Saver {
             return Ok(None);
         }
         let mut save = Save::begin(self.database.transaction().await?, ledgers).await?;
-        if Place::of(&lock_head(&mut save.session).await?) != Place::of(&before) {
-            let what = "a head that the last save did not leave";
+        let head = lock_head(&mut save.session).await?;
+        let sum = Checksum(&self.keys).read(&mut save.session, &head).await?;
+        let Some(sum) = sum.filter(|_| Place::of(&head) == Place::of(&before)) else {
+            let what = "books that the last save did not leave";
             return Err(DatabaseError::Unexpected(what.into()));
-        }
+        };
         self.putting_back.catch_up_in(&mut save.session).await?;
         save.delete().await?;
-        Ok(Some(Locked {
-            save,
-            before,
-            began,
-        }))
+        Ok(Some(Locked { save, sum, began }))
     }
 
     /// Returns the last step that is saved.

@@ -644,6 +644,17 @@ async fn a_save_commits_nothing_if_the_one_that_it_overlaps_fails(mut it: Stage)
     assert_eq!(it.model.balance("bob", USD).amount, 2);
 }
 
+async fn books_that_lose_their_checksum_get_a_true_one_also_if_a_balance_is_new(mut it: Stage) {
+    it.change(Change::from(NORTH.profile("bob"))).await;
+    let mut session = it.books.database.transaction().await.unwrap();
+    let sql = "DELETE FROM balance_checksum";
+    session.execute(sql, vec![]).await.unwrap();
+    session.commit().await.unwrap();
+    it.record(vec![payment("first", "ann", "bob", usd(1))])
+        .await;
+    assert!(!it.books.has_forged_balances().await.unwrap());
+}
+
 const NO_LEDGERS: RangeInclusive<u64> = RangeInclusive::new(1, 0);
 
 async fn start_over(books: &Books) {
@@ -867,6 +878,7 @@ on_both_databases!(
     an_erasure_that_a_rebuild_posts_covers_details_of_the_lost_ledgers,
     a_rebuild_that_is_run_again_tells_of_the_ledgers_that_its_first_run_found_unsaved,
     a_start_learns_addresses_from_their_blocks,
+    books_that_lose_their_checksum_get_a_true_one_also_if_a_balance_is_new,
     a_phone_number_that_was_just_read_follows_the_next_ledger,
     the_books_of_another_account_do_not_open;
     only on PostgreSQL:

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::select_ok;
+use futures_util::future::{join_all, select_ok};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use trellis_client::api::ErrorCode as NodeError;
@@ -26,6 +26,7 @@ use crate::policy::InForce;
 const GAP: Duration = Duration::from_secs(30);
 const GAP_WHILE_ONE_FAILS: Duration = Duration::from_secs(5);
 const LEAST_GAP: Duration = Duration::from_secs(1);
+const TIP_TIME: Duration = Duration::from_millis(500);
 const SEALING_TIME: Duration = Duration::from_secs(2);
 
 /// An account that has a card, under a name that its sponsor's admin has signed.
@@ -128,16 +129,22 @@ impl Cards {
         }
     }
 
-    /// Of a ledger that is no older than the books, so that no node can hide a card by showing an old one.
+    /// Of a ledger that is no older than the books, so that no node can hide a card by showing an old one. A card may have been
+    /// confirmed just now, so it also waits a while for the newest ledger that any node claims to have.
     async fn survey(&self, network: &Network<'_>) -> Result<Survey, SetupError> {
-        let (since_ms, began) = (self.books.postings().borrow().close_time_ms, Instant::now());
-        loop {
-            match network.survey_since(since_ms).await {
-                // The books can have a ledger before its seals are gathered.
-                Err(_) if began.elapsed() < SEALING_TIME => sleep(SEALING_TIME / 10).await,
-                survey => return survey,
+        let saved_ms = self.books.postings().borrow().close_time_ms;
+        let tips = (self.nodes.iter()).map(|it| timeout(TIP_TIME, it.latest_ledger()));
+        let tips = join_all(tips).await.into_iter().flatten().flatten();
+        let newest_ms = (tips.map(|it| it.header.close_time_ms)).fold(saved_ms, u64::max);
+        let began = Instant::now();
+        // A ledger is confirmed before its seals are gathered.
+        while began.elapsed() < SEALING_TIME {
+            match network.survey_since(newest_ms).await {
+                Ok(survey) => return Ok(survey),
+                Err(_) => sleep(SEALING_TIME / 10).await,
             }
         }
+        network.survey_since(saved_ms).await
     }
 
     async fn read_cards(

@@ -61,8 +61,12 @@ impl Orphans {
         while is_attended() || self.has_twin.ask(()).await.unwrap_or(true) {
             sleep(PAUSE).await;
         }
-        if !matches!(self.books.details(details).await, Ok(Kept::Present(_))) {
-            pending().await
+        loop {
+            match self.books.details(details).await {
+                Ok(Kept::Present(_)) => return,
+                Ok(_) => pending().await,
+                Err(_) => sleep(PAUSE).await,
+            }
         }
     }
 }
