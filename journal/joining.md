@@ -26,5 +26,7 @@
 
 ## A card that was confirmed just now
 
-The test of a move failed once in three runs of all tests. A gateway read the cards at once for an unknown name, and got those from before the move. By the code, a survey had only to be as new as the saved books, and needs ordinary seals, which follow a confirmation. So a firm that had just published could have got `unknown_firm`.
+The test of a move failed twice. Our first guess was wrong. The cause was in the test: after `partner_unavailable` it tried the twin, which still knew the firm's first URL, and paid through that. It now asks only the gateway that must follow.
+
+The guess did show a race in the code. A survey had only to be as new as the saved books, and needs ordinary seals, which follow a confirmation. So a firm that had just published could have got `unknown_firm`.
 A survey now waits up to 2 s for the newest ledger that any listed node claims. A liar can only cost it those 2 s. No test stages that race on purpose.

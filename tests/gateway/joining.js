@@ -89,7 +89,10 @@ export function testJoining(openDatabase) {
       await set(west, "urls", JSON.stringify([front.gateways[0].partnerUrl]));
       if (front === first) await pay(north, { name: "nobody" });
       else first.handle = () => Promise.reject(new Error("it has moved"));
-      assert.equal(await pay(north, west), "confirmed");
+      // Only at this gateway. Its twin may still know west's first URL, which still answers.
+      const key = crypto.randomUUID();
+      const ask = () => north.send("POST", "/v1/remittances", order(west), { key, gateway: 0 }).then(({ body }) => !body.retry && outcome(body));
+      assert.equal(await eventually("it has an answer", ask), "confirmed");
       assert.ok(callers.has("north"));
     }
     await set(west, "urls", JSON.stringify([west.gateways[0].partnerUrl]));
