@@ -1,7 +1,7 @@
 # A full processor, or a busy moment
 
 **The problem.** With 137 nodes on a machine of two cores each, ledgers fell from 6.6 to 3.0 a second, though the machines were 70% idle.
-The cause is the mend of [bug 1230](bug-1230-full-machines-had-no-slack.md), which makes the interval 600 times the ticks' mean lateness. A node's own bursts of work
+The cause is the mend of [bug 1230](bugs/bug-1230-full-machines-had-no-slack.md), which makes the interval 600 times the ticks' mean lateness. A node's own bursts of work
 make its ticks late: closing a ledger takes longer than a tick. With `lateness_factor=20` in place of 100, that network kept 7.2 ledgers a second, and the p99 fell by 0.3 s.
 
 | Signal | Verdict |

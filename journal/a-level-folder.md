@@ -55,7 +55,7 @@ about three payments a wallet. Having senders sweep all that they held of a curr
 
 ## Measured
 
-[`earlier-results.md`](earlier-results.md#with-headers-pruned-and-snapshots-in-the-archive) has the table. Five nodes and the load shared four cores with other work, on a machine at a load of 50 to 200.
+[`earlier-results.md`](measurements/earlier-results.md#with-headers-pruned-and-snapshots-in-the-archive) has the table. Five nodes and the load shared four cores with other work, on a machine at a load of 50 to 200.
 
     trellis-lab run --network networks/quick.toml --workload workloads/steady.toml --wallets 0.1 --rate 1.235 --time 0.081 \
         --ledger-ms 0 --archive FOLDER --disk-budget-mb 2048 --out OUT

@@ -48,7 +48,7 @@ The indexes still merge on one core. A merge of new tables is one job, so we exp
 
 ## Overload
 
-[Bug 147](bug-147-new-payments-wait-behind-a-backlog.md) stays open. These ran four at a time on that EPYC, at `2beecf33`, with the nodes on three cores. Their calm capacity there was not measured.
+[Bug 147](bugs/bug-147-new-payments-wait-behind-a-backlog.md) stays open. These ran four at a time on that EPYC, at `2beecf33`, with the nodes on three cores. Their calm capacity there was not measured.
 The second number is the credit for a slow payment on a node that is not busy. A star marks the round in which the host withheld 63 processor-seconds.
 
 | Workload | `PROMPT_CREDIT_PERCENT` | Confirmed a second meanwhile | p99 from 5 s after, s | New payments refused then |

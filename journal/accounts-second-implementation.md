@@ -26,4 +26,4 @@ twice more, for a settled transfer. Nodes now look up the id of whatever has no 
 So the old one stays, and also shows that protocol 1 still replays. The first 500 ledgers of the new one, 1.1 MB, are a second.
 
 **The SDK** reads actions and signs none. Letting `signPayment` take the action as one more thing to name was the alternative. Nobody writes accounts from TypeScript
-yet, and a caller could pass on a stranger's action as easily as a stranger's inputs ([bug 141](bug-141-a-signature-for-unnamed-inputs.md)).
+yet, and a caller could pass on a stranger's action as easily as a stranger's inputs ([bug 141](bugs/bug-141-a-signature-for-unnamed-inputs.md)).

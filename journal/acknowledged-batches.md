@@ -3,7 +3,7 @@
 ## The problem
 
 A leader listed every batch that it held, but a vote needs them all, and applying needs them all checked. So one slow lane delayed everybody, and nodes had to work out whom to blame.
-Each rule of blame needed another, and [bug 81](bug-81-a-liar-frames-a-leader.md) stayed open. [The book](../docs/internals/batches.md#acknowledgements) has the three rules that replace them.
+Each rule of blame needed another, and [bug 81](bugs/bug-81-a-liar-frames-a-leader.md) stayed open. [The book](../docs/internals/batches.md#acknowledgements) has the three rules that replace them.
 
 ## Two forms
 
@@ -39,7 +39,7 @@ The added delay took three scenarios over their limits of 5 s, and slow disks we
 | --- | --- | --- | --- |
 | Every link gains 300 ms, and only a watcher has clients | Voters ping each other while rounds fail in three slots. With no clients they had not, so five rounds in a row were too short | 6.3 | 3.9 |
 | Every sync takes 200 ms, six seeds | The step counts a slow write twice | 4.6 to 6.1 | 4.6 to 4.9 |
-| [A shortage of bandwidth](bug-80-slow-after-a-shortage-of-bandwidth.md), four seeds | A handoff that has not come back in a batch is lost after a time, and not only after two windows | 3.9 to 5.3 | 3.6 to 4.5 |
+| [A shortage of bandwidth](bugs/bug-80-slow-after-a-shortage-of-bandwidth.md), four seeds | A handoff that has not come back in a batch is lost after a time, and not only after two windows | 3.9 to 5.3 | 3.6 to 4.5 |
 | Three needed firms lose one packet in twenty | Leaders are told sooner while slots are slower than the pace allows for | 5.1 | Under 5 |
 
 On links that were too thin, those pings cut the payments confirmed in the worst 4 s to 93. With none while batches queue, it is 1,765.

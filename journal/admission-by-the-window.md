@@ -1,7 +1,7 @@
 # Admission by the window
 
 The sequel to [one rule for overload](one-rule-for-overload.md), and to the attempt at the end of [one scheduler](one-scheduler.md#what-was-tried-in-the-place-of-the-admission-controller).
-It eases [bug 147](bug-147-new-payments-wait-behind-a-backlog.md), and mends bugs [115](bug-115-a-burst-held-up-other-firms.md) and [175](bug-175-176-watchers-handoffs.md).
+It eases [bug 147](bugs/bug-147-new-payments-wait-behind-a-backlog.md), and mends bugs [115](bugs/bug-115-a-burst-held-up-other-firms.md) and [175](bugs/bug-175-176-watchers-handoffs.md).
 
 ## The problem
 
@@ -65,7 +65,7 @@ So the tenfold test passes only with the new price.
 
 ## Status checks
 
-With eight status checks for each payment and two validators on a tenth of a core, the p99 was 5.1 s. We had blamed [bug 83](bug-83-a-cut-was-found-late.md). But the starved nodes applied each ledger
+With eight status checks for each payment and two validators on a tenth of a core, the p99 was 5.1 s. We had blamed [bug 83](bugs/bug-83-a-cut-was-found-late.md). But the starved nodes applied each ledger
 within 0.9 s. It was their API's thread that fell behind, by 8 s, and the queue was in the sockets, where no scheduler sees it.
 
 Quick refusals were weighed and not built: at 6,000 payments a second such a node has 18 µs for each check. So it ends the connection (`api/head_of_line.rs`). The cost is that all of that

@@ -38,7 +38,7 @@ A payment below a least amount is not rejected for good, since a motion may lowe
 
 ## Measured
 
-[`earlier-results.md`](earlier-results.md#when-the-network-is-old) has the table. On separate machines each node had two cores and 8 GB, and the lab added the link delays. A year cost a validator 423 MB there, against 256.
+[`earlier-results.md`](measurements/earlier-results.md#when-the-network-is-old) has the table. On separate machines each node had two cores and 8 GB, and the lab added the link delays. A year cost a validator 423 MB there, against 256.
 
 **The long run** was a tenth of the size that was asked for: 3 million wallets, 7,500 payments a second, a budget of 1 GiB and 200 MiB for the indexes. It kept all 2,000 businesses. Its processors were shared with other work, at a load of 50 to 160 on
 20 cores. The nodes' folders were in memory, because the disk had held up syncs for over 10 s; the archive was on the disk. So its p99 says little. Two earlier tries at 18,000 a second collapsed within two minutes.

@@ -1,7 +1,7 @@
 # Binding a transfer to its payee
 
 A remittance's transfer names accounts and amounts. Who gets the money within the payee's firm is said only in the offer, and the first offer wins.
-In [bug 310](bug-310-a-sibling-desk-took-a-remittance.md), a desk made that offer first, and took 2,500 of 2,500 shillings in three runs of three. Only the last option below was built.
+In [bug 310](bugs/bug-310-a-sibling-desk-took-a-remittance.md), a desk made that offer first, and took 2,500 of 2,500 shillings in three runs of three. Only the last option below was built.
 
 | Option | Why not |
 | --- | --- |

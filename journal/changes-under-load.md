@@ -2,7 +2,7 @@
 
 **The problem.** All three had been tested on a handful of nodes, with sixteen payers. That showed that they work, and nothing of what they cost.
 The lab now has two more [actions](../workloads/README.md), `upgrade` and `command`, so its open-loop load and its checker apply to the first two.
-[`earlier-results.md`](earlier-results.md#while-the-network-changes) has the figures.
+[`earlier-results.md`](measurements/earlier-results.md#while-the-network-changes) has the figures.
 
 ```sh
 trellis-lab run --network networks/small.toml --workload workloads/motions.toml --time 0.5 --wallets 0.1 --ledger-ms 0 --out out/motions

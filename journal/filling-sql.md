@@ -64,7 +64,7 @@ the quiet machine.
   in order. It names no table, so a new table of the books needs no SQL. The price is that a restore reads every version of every row.
 
 A test of `pg_restore --clean` showed that it cannot drop a partition's primary key, so partitioned tables have plain indexes. The scripts
-that fold and add parts are not functions, since [a dump of tables lacks those](bug-1745-a-dump-of-tables-lacks-the-functions.md).
+that fold and add parts are not functions, since [a dump of tables lacks those](bugs/bug-1745-a-dump-of-tables-lacks-the-functions.md).
 
 ## What is not done, or not known
 

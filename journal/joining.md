@@ -19,7 +19,7 @@
 
 **What is left.**
 
-- A sponsored firm without a card is as open to its sponsor as before: [bug 1464](bug-1464-a-sponsor-certifies-another-gateway.md). A sponsor that publishes first wins the name, and any sponsor can keep its firm from new partners by a second claim.
+- A sponsored firm without a card is as open to its sponsor as before: [bug 1464](bugs/bug-1464-a-sponsor-certifies-another-gateway.md). A sponsor that publishes first wins the name, and any sponsor can keep its firm from new partners by a second claim.
 - A sponsor's unlisted firms share the rate of requests, the look-ups and the names. The allowance of unpaid payees is still for each name, since it is matched with that name's payments.
 - Look-ups and quotes do not show terms, and the reason code is only in the message.
 - The tests have six firms, and not 301. Each partner still costs a query a second for lost details.

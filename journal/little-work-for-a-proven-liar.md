@@ -26,4 +26,4 @@ It changes the course of every simulated run in which a node is caught lying, an
 
 - `a_false_outline_costs_as_little_with_other_seeds` allows 1.5 times the calm p99 for each of 32 seeds. Seed 17 took 465 ms, against a bound of 459. Over 96 seeds the mean was 427 ms without the patch and 428 with it, and the five worst were
   455 to 460 and 458 to 467. So the patch makes nothing slower, but a false outline costs so nearly what the bound allows that any change can fail it. The bound and the seeds stay. A false outline should cost less, and then the patch can go in.
-- The seed of [bug 1591](bug-1591-a-payment-stays-pending-behind-cut-links.md) no longer showed that bug, as long as errands were rationed. Whether that mends it or only moves it was not traced.
+- The seed of [bug 1591](bugs/bug-1591-a-payment-stays-pending-behind-cut-links.md) no longer showed that bug, as long as errands were rationed. Whether that mends it or only moves it was not traced.

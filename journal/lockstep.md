@@ -44,4 +44,4 @@ These are four seeds of `it_does_not_outrun_them_…`, for two minutes each:
 | two | 7 | 43 to 50 | 1,714 to 1,730 | A distant peer tells its tip only once in a window, so a small delay might slow a healthy network. That was not measured |
 
 Validators of no more firms than the margin, who need each other and are further apart than a ledger takes, still could not keep
-up. The pledge was built for them after all: see [bug 45](bug-45-firms-that-need-each-other.md).
+up. The pledge was built for them after all: see [bug 45](bugs/bug-45-firms-that-need-each-other.md).

@@ -1,6 +1,6 @@
 # One copy of an append
 
-**The problem.** A gateway sent each append to two nodes, so that one which dropped it would cost no time ([bug 84](bug-84-a-node-that-drops-payments.md)). Both put it in the ledger.
+**The problem.** A gateway sent each append to two nodes, so that one which dropped it would cost no time ([bug 84](bugs/bug-84-a-node-that-drops-payments.md)). Both put it in the ledger.
 At full size each node received 1,120 bytes for an order, and links of 100 Mbit/s collapsed at 7,500 orders a second. In the collapse gateways made it worse in two ways: they sent every
 append to two more nodes each second, and they downloaded each ledger from all three of their nodes.
 

@@ -88,4 +88,4 @@ None of these had failed any seed. All five are mended, and the first two have a
 | The move to version 2 | One rekey, signed by the keys of both versions | It uses up a mandate's serial, so that is no longer the seed's number. It also leaves the keys of open remittances undecided |
 | [The store](book-store.md) and [SQL's tables](filling-sql.md) | Both, with loading an empty folder | The store keeps no old changes, so it must not save past SQL's cursor, or must post again from there. Details, the audit log and staff's searches are not filled yet, nor is there a `rebuild` |
 | [The door](the-gateways-door.md) | It knows nothing of the books | The driver must call `door::note_wait` with the time that requests wait for the engine |
-| [Partners' limits](bug-1830-names-cost-nothing.md) | They grow with paid remittances | A counter of those for each partner and day. The sender's reply should not wait for its write of the payee's name |
+| [Partners' limits](bugs/bug-1830-names-cost-nothing.md) | They grow with paid remittances | A counter of those for each partner and day. The sender's reply should not wait for its write of the payee's name |

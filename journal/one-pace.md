@@ -4,8 +4,8 @@
 
 `ledger_ms` was the least time between ledgers. From 84 ms on it narrowed the window, from 1,000 it switched slow start off and changed when lanes cut,
 and from 2,000 it brought in pings before each slot and another way to find relays. That was a second protocol, which no shipped network used. A payment
-that missed a ledger waited a whole `ledger_ms`, so any fault took it over 5 s: bugs [111](bug-111-slow-ledgers-and-failing-firms.md),
-[113](bug-113-left-out-of-a-slow-ledger.md), [115](bug-115-a-burst-held-up-other-firms.md), [122](bug-122-a-proposal-outlasts-its-round.md) and [150](bug-150-bad-proposals-between-spaced-ledgers.md).
+that missed a ledger waited a whole `ledger_ms`, so any fault took it over 5 s: bugs [111](bugs/bug-111-slow-ledgers-and-failing-firms.md),
+[113](bugs/bug-113-left-out-of-a-slow-ledger.md), [115](bugs/bug-115-a-burst-held-up-other-firms.md), [122](bugs/bug-122-a-proposal-outlasts-its-round.md) and [150](bugs/bug-150-bad-proposals-between-spaced-ledgers.md).
 
 ## The decision
 

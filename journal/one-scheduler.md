@@ -3,7 +3,7 @@
 ## The problem
 
 A node served its peers in order of arrival, behind token buckets that dropped what was over a limit after it had been read. Each flood that stayed within the limits got a rule
-of its own ([bug 79](bug-79-floods-and-forgeries.md)), and 30 MB a second of useless handoffs still held payments up. [The overload page](../docs/internals/overload.md#the-scheduler) has the rules that replace them.
+of its own ([bug 79](bugs/bug-79-floods-and-forgeries.md)), and 30 MB a second of useless handoffs still held payments up. [The overload page](../docs/internals/overload.md#the-scheduler) has the rules that replace them.
 
 ## What went
 
@@ -25,7 +25,7 @@ These are from the simulator, with one seed each, and from before batches were a
 | --- | --- | --- |
 | Bytes are charged, and a full queue is not read: 30 MB a second of handoffs | p99 over 5 s | Under 5 s |
 | Packing for another firm is charged by bytes and signatures: handoffs to a weak packer | 6.0 s | Under 5 s |
-| Checks by firm in turn, with the rest of the scheduler: seven firms burst; one ignores the limit | 9 s; 15 s, as [recorded earlier](bug-115-a-burst-held-up-other-firms.md) | 5.2 s; 13.3 s |
+| Checks by firm in turn, with the rest of the scheduler: seven firms burst; one ignores the limit | 9 s; 15 s, as [recorded earlier](bugs/bug-115-a-burst-held-up-other-firms.md) | 5.2 s; 13.3 s |
 | Evidence pays for both its signatures: forged seals | 6.4 s | Under 5 s |
 | A dropped errand is charged: messages of honest nodes beside nine flooders, 0.82 million when calm | 5.1 million | 1.37 million |
 

@@ -8,7 +8,7 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 ## The verdicts for 0.2.0, 9 January 2027
 
 This checks the gateway's faster writer, saves and remittances, and what is new: treasury orders, the look-up by phone number, and reloading. It was done by a model that wrote none of the programs' code.
-**These runs found no new bug, but the last through the gateways did not finish. L2 and L19 are still broken by [bug 146](bug-145-146-149-slow-disks.md), and L4 by [bug 46](bug-46-a-needed-node-with-amnesia.md).** So is A1 for reads, by [bug 190](bug-190-a-lagging-copy-denies-a-remittance.md), at which no run here aimed.
+**These runs found no new bug, but the last through the gateways did not finish. L2 and L19 are still broken by [bug 146](bugs/bug-145-146-149-slow-disks.md), and L4 by [bug 46](bugs/bug-46-a-needed-node-with-amnesia.md).** So is A1 for reads, by [bug 190](bugs/bug-190-a-lagging-copy-denies-a-remittance.md), at which no run here aimed.
 Within the margins, no run forked, lost a confirmed payment, paid a key twice, changed a final answer or left a wrong balance.
 
 The runs shared 12 cores of a machine whose load was 15 to 130. All data was in memory. Two builds were merges of work that was not yet on one branch, and were not kept.
@@ -42,7 +42,7 @@ Each verdict names the last commit on which its main checks ran. The table above
 | S1 to S15 | No fork, confirmed payments last, outputs are spent once, reads and final answers are true, and the bytes are the protocol's | Held | `99279f3e` |
 | S16, S27 | An honest node never contradicts itself, and notices lost votes | Held. Rotten votes were aimed at only on the first merge | `99279f3e` |
 | S17 to S20, S22 to S26 | Receipts, trust edits, damage, restarts, archives, spending anywhere, submissions and clocks | Held, with archives in folders | `99279f3e` |
-| S21 | A node stops at a fork, and refuses another's folder | Held: all eight nodes stopped. But [bug 197](bug-197-a-watcher-outlives-a-fork.md) is a race that has only been narrowed, so one run proves little | `99279f3e` |
+| S21 | A node stops at a fork, and refuses another's folder | Held: all eight nodes stopped. But [bug 197](bugs/bug-197-a-watcher-outlives-a-fork.md) is a race that has only been narrowed, so one run proves little | `99279f3e` |
 | L1 | Five seconds, at 6,000 a second on 130 validators | **Not checked** at full size. Held at that rate among seven firms | `99279f3e` |
 | L2, L19 | The same while nodes crash, lag or lie, and closes do not stall | **Broken: bug 146.** At 500 ms a sync the p99 is 11.3 s, and the longest gap 6.5 s. Held in crashes and beside liars, where the slowest took 1.1 s | `99279f3e` |
 | L3 | The same after a blackout | Held among seven firms, also at 6,000 a second | `99279f3e` |
@@ -88,7 +88,7 @@ Each verdict names the last commit on which its main checks ran. The table above
 ## The verdicts with books in memory, payouts and merchants, 8 January 2027
 
 This checks posting in memory, orders in bulk, batched webhooks, prices sent ahead, payouts, merchants' payments, erasure, receipts and sponsored firms. At the nodes it checks early listing, and admission without a controller.
-It was done by a model that wrote none of the programs' code. **A1 is still broken for reads, by [bug 190](bug-190-a-lagging-copy-denies-a-remittance.md). L2, L4 and L19 are still broken, and S21 now is, by [bug 197](bug-197-a-watcher-outlives-a-fork.md).**
+It was done by a model that wrote none of the programs' code. **A1 is still broken for reads, by [bug 190](bugs/bug-190-a-lagging-copy-denies-a-remittance.md). L2, L4 and L19 are still broken, and S21 now is, by [bug 197](bugs/bug-197-a-watcher-outlives-a-fork.md).**
 Within the margins, no run forked, lost a confirmed payment, paid a key twice, changed a final answer or left a wrong balance.
 
 The runs shared 8 cores of a machine whose load was mostly 60 to 145. All data was in memory. The gateways of `6c4975d8` and `b1667b08` ran on nodes without the two changes, and `7ab276c9` has those changes alone.
@@ -131,12 +131,12 @@ Its limits: the desk was honest and its price never changed, so a change of pric
 | L13 to L16, L18, L20, L22 | Nothing crashes a node, edits take effect, an idle network rests, reads go on, tokens and bounds count, no firm is needed, and only members link | Held |
 | L17 | Upgrades | Held for all nodes together, and an old program stops. One by one is not promised for this release |
 | W1 to W4 | A wallet pays once, gets a true answer, and accepts and signs only what it should | Held, for the Rust wallet and the SDK |
-| G1 to G7, G9 to G15 | Once for a key, deposits, seals, remittances, webhooks, true answers and books, scopes, the gate, reviews, refunds, the audit log and seeds | Held. But reading found [bug 193](bug-193-a-form-passes-for-a-row.md) against G11, and [bug 196](bug-196-the-base-is-proved-by-any-quorum.md) against G3, which no run here reaches |
+| G1 to G7, G9 to G15 | Once for a key, deposits, seals, remittances, webhooks, true answers and books, scopes, the gate, reviews, refunds, the audit log and seeds | Held. But reading found [bug 193](bugs/bug-193-a-form-passes-for-a-row.md) against G11, and [bug 196](bugs/bug-196-the-base-is-proved-by-any-quorum.md) against G3, which no run here reaches |
 | G16 | Floods hold up no customer | Held for strangers and dust (p99 263 to 266 ms), and for a partner (296 to 424 ms). Bug 184 was not aimed at |
 | A1 | Every earlier answer after a restore, failover or copy, with no operator | Held for keys. **Broken for reads: bug 190,** at a twin that gets no ledgers while their one database is restored |
 | A2, A3, A6 | Transfers settle whole and once, balances add up, and a whole balance can be spent | Held |
 | A4 | Rivals and partners learn no customer | In part: no id or name is in a ledger or an offer. No attempt was made to link payments |
-| A5 | Erased details stay gone | Held in rows, replies and records, also after a restore. But others found [bug 195](bug-195-an-erasure-misses-queries.md), which this trial misses |
+| A5 | Erased details stay gone | Held in rows, replies and records, also after a restore. But others found [bug 195](bugs/bug-195-an-erasure-misses-queries.md), which this trial misses |
 
 The gateway's guides have made more promises since those ids were given:
 
@@ -182,7 +182,7 @@ The outsider's harness and the other trials were not repeated. No run here has w
 ## The verdicts after the switch to accounts, 8 January 2027
 
 This checks the gateway on its account, repair by exchange, the scheduler and acknowledged batches. It was done by a model that wrote none of the programs' code.
-**A1 is broken by the new [bug 190](bug-190-a-lagging-copy-denies-a-remittance.md). L2, L4 and L19 are still broken, and G16 now is.**
+**A1 is broken by the new [bug 190](bugs/bug-190-a-lagging-copy-denies-a-remittance.md). L2, L4 and L19 are still broken, and G16 now is.**
 Within the margins, no run forked, lost a confirmed payment, paid a key twice, changed a final answer or left a wrong balance.
 
 **No run had the last commit.** The gateway has had several mends since `be8ac896`, and only four scenarios ran on the node's last change of behaviour, `1ebdb2c8`.
@@ -235,7 +235,7 @@ It made about 175 orders a second, where 300 were asked for. The judge trusts `t
 | G3, G9, G10 | Only seals are believed, nothing new in a stall, and scopes and partners | Held | About `d8979ba6` |
 | G8 | Restored books stop paying | Gone. A1 replaces it | |
 | G15 | Seeds, freezes and IVMS101 | Held | `be8ac896` |
-| G16 | Floods hold up no customer | **Broken: [bug 184](bug-180-to-184-gaps-of-the-new-gateway.md),** which was not tried again. Held for strangers with dust to one customer (p99 259 to 272 ms), and for a partner (259 to 282 ms) | `be8ac896` |
+| G16 | Floods hold up no customer | **Broken: [bug 184](bugs/bug-180-to-184-gaps-of-the-new-gateway.md),** which was not tried again. Held for strangers with dust to one customer (p99 259 to 272 ms), and for a partner (259 to 282 ms) | `be8ac896` |
 | A1 | Every earlier answer after a restore, failover or copy, with no operator | **Broken: bug 190,** for refunds at a copy that lags. Otherwise held | `be8ac896` |
 | A2, A3 | Transfers settle whole and once, and balances add up | Held, after every ledger | `be8ac896` |
 | A4 | Rivals and partners learn no customer | In part: no id or name is in a ledger, and an offer has no id or address of its sender. No attempt was made to link payments | `be8ac896`; offers about `d8979ba6` |
@@ -347,7 +347,7 @@ The scenario held early, in one repeat with the same seed, and in one run of `5c
 ## A short check of `5e851aa2`, 3 January 2027
 
 After the whole check of `d0215fa3` in the next section, the gateway changed (bugs 24, 26 and 121), and the node changed a little (bugs 47, 115 and 120).
-**Findings A and B of that section have since been mended,** A as part of [bug 47](bug-47-a-thin-link-filled-with-copies.md#a-bug-that-this-mend-caused) and B as [bug 121](bug-121-a-refund-was-not-found.md).
+**Findings A and B of that section have since been mended,** A as part of [bug 47](bugs/bug-47-a-thin-link-filled-with-copies.md#a-bug-that-this-mend-caused) and B as [bug 121](bugs/bug-121-a-refund-was-not-found.md).
 Someone who wrote none of the programs' code then ran these checks on `5e851aa2`, once each and with no change to a scenario or a bound. All of them held.
 
 | Check | Seed | Size | Verdict |
@@ -418,7 +418,7 @@ Beyond the margin, the same two scenarios fork as below.
 
 - **A: a validator behind a thin link and relays gets level, and then refuses every payment.** It had 400 kbit/s and no links to two of its peers, among five firms. It was level after 37 to 44 s, and followed the ledgers without voting.
   But it had taken itself for cut off while it caught up, and answered a fresh payment `stalled` for all of 30 s, until its link was widened. The other nodes were not slowed. That happened in three runs of three, and on `583df5c8` the payment waited 24.7 s.
-  On `bba411b8` it confirmed the payment within 3 s in three runs of three, two of them side by side with these. So the cause is probably the last mend of [bug 47](bug-47-a-thin-link-filled-with-copies.md), which was not traced.
+  On `bba411b8` it confirmed the payment within 3 s in three runs of three, two of them side by side with these. So the cause is probably the last mend of [bug 47](bugs/bug-47-a-thin-link-filled-with-copies.md), which was not traced.
 - **B: restored books deny a remittance that they have yet to find again.** A back end asked for a refund just before a restore, and sent the request again while the restored books were paused.
   It got `not_found`, which says not to retry, and should have got `paused`. The answer did not say `unpaid`. By reading, a refund looks up its remittance before anything asks whether the books are ready, and did so on `bba411b8` too.
 - **C: two timed misses that did not repeat.** Each was then run twice more, side by side with `bba411b8`. The repeats were a little slower on the newer programs, but they are too few to tell.
@@ -498,7 +498,7 @@ Beyond the margin, a quorum that is put back from images forks, and so does a ne
 
 - **A: finding a relay can take over 5 s at the network's own pace too.** Two firms of seven were down, and under load a third silently lost its links to two of the other four. One slot then took 4 to 5.5 s. In four runs, at a load of about 90,
   the slowest payment took 5.3, 6.0, 4.9 and 4.4 s, and 7, 27, 0 and 0 of about 780 took over 5 s. With ledgers 3 s apart, 51 of 816 did, and the slowest took 7.9 s.
-  [Bug 111](bug-111-slow-ledgers-and-failing-firms.md) names this fault only for spaced ledgers. The earlier checks began to time payments 8 s after such a cut, so nothing shows that it has got worse.
+  [Bug 111](bugs/bug-111-slow-ledgers-and-failing-firms.md) names this fault only for spaced ledgers. The earlier checks began to time payments 8 s after such a cut, so nothing shows that it has got worse.
 - **B: the mend of bug 114 holds on real processes.** The seed that first showed it, 3595062262, now holds. But its three faults fell on different nodes this time, so that shows little. A new scenario restores a node from its archive,
   has it fetch the pruned ledgers again, gives it an empty archive that it refuses, and flips three bits in those ledgers' index. On `e8b0914a` the node did not serve ledger 22 for a minute. On `bba411b8` it served all.
 
@@ -581,7 +581,7 @@ Beyond the margin, a quorum that is put back from images forks, and so does a ne
 
 - **A, a hole in the mend of bug 29, and mostly mended.** Restored books took a partner's word for what it had announced, so deposits were told again as remittances, also one that had been declined. Receipts ended that.
   On `e8b0914a` it still happens if the partner pays first and announces afterwards, and so `partner-recall` breaks.
-- **B, now [bug 114](bug-114-a-hole-in-a-pruned-volume.md): a node says that it is fetching a ledger, and never does.** In `-mishaps -seed 3595062262`, a node had pruned its first headers and lost its archive for good. Then its new `archive-identity` rotted, so that it refused the new archive,
+- **B, now [bug 114](bugs/bug-114-a-hole-in-a-pruned-volume.md): a node says that it is fetching a ledger, and never does.** In `-mishaps -seed 3595062262`, a node had pruned its first headers and lost its archive for good. Then its new `archive-identity` rotted, so that it refused the new archive,
   and then three entries of its index of ledgers. It did not serve those ledgers for the three minutes that were left, and `missing_pieces` was 0. By reading, a ledger of a pruned volume that has neither an entry nor a header is not noted as damaged. That code is older than `eb416b00`.
 - **C: after a shortage of bandwidth, the network recovers much more slowly than it did.** Ten nodes had 1,000 payments a second and uplinks of 4 Mbit/s, and for 20 s a quarter of that. Of the 7,000 payments that fell due 8 to 15 s afterwards, these took over 5 s:
 
@@ -593,7 +593,7 @@ Beyond the margin, a quorum that is put back from images forks, and so does a ne
 
   So the cause is probably `46ac1070` or `07859f99`. It was not traced. On uplinks of 3 Mbit/s, payments were late even before the shortage, so that scenario shows nothing.
 
-  *Added by a developer:* [further runs](bug-80-slow-after-a-shortage-of-bandwidth.md#a-suspected-regression) did not bear this out. The older programs were as slow in seven runs of eight, and undoing `46ac1070` did not help.
+  *Added by a developer:* [further runs](bugs/bug-80-slow-after-a-shortage-of-bandwidth.md#a-suspected-regression) did not bear this out. The older programs were as slow in seven runs of eight, and undoing `46ac1070` did not help.
 
 **What was changed in the checks.** The harness has nine new scenarios, and the trials ten. The gateway's check now also sends the keys that restored books have forgotten. Two false alarms were mended, and no bound was raised.
 The harness took a node for one with indexes while a scenario had turned them off, and so did not allow it `unknown`. And `-mishaps -seed 193315521` broke off when a node stopped for its full disk just as it was to be killed, which is now judged like any such stop.
@@ -669,8 +669,8 @@ Beyond the margin, a quorum that is put back from images forks, and so does a ne
 
 **What was new.** None of it gave a wrong answer.
 
-- **A, now [bug 107](bug-107-a-deleted-file-in-use.md), and mended.** A running node lost the newest segment of its log, and then repaired the same ledgers for ever. For a minute it served neither some of them nor a receipt. That came with both seeds that were tried, and the scenario held twice on `65dfa4b2`.
-- **B, now [bug 105](bug-105-a-restore-lacked-a-decided-body.md).** On `f8d1c07c`, `-mishaps -seed 193315521` restored every node from a watcher's archive, which lacked the body of a decided slot. The network halted until one validator was restored from its own. Its mend was not tested from outside.
+- **A, now [bug 107](bugs/bug-107-a-deleted-file-in-use.md), and mended.** A running node lost the newest segment of its log, and then repaired the same ledgers for ever. For a minute it served neither some of them nor a receipt. That came with both seeds that were tried, and the scenario held twice on `65dfa4b2`.
+- **B, now [bug 105](bugs/bug-105-a-restore-lacked-a-decided-body.md).** On `f8d1c07c`, `-mishaps -seed 193315521` restored every node from a watcher's archive, which lacked the body of a decided slot. The network halted until one validator was restored from its own. Its mend was not tested from outside.
 - **C, a cost of the mend of bug 92.** Beside a needed liar that withholds its seals, a validator with a new key stays a window behind, and so votes only after twelve idle ledgers. The trial `withheld-seal` takes 68 s, where it took 10 to 32.
 - **D, a hole in the mend of bug 10, and mended.** A snapshot was kept only once its first part had been copied, so an archive that took 6 s for a part got no restore point. On `e32b4335` it got two. That scenario still counts as not held, since the archive lagged by 12.1 s and it allows 12.
   Its twin, with 3 s for a part and a snapshot every 2 s, got no restore point on `42226353` either, and was not repeated.
@@ -742,9 +742,9 @@ Beyond the margin, a quorum that is put back from images forks, and so does a ne
 
 **Two faults are new,** and neither gave a wrong answer.
 
-- **B, now [bug 101](bug-101-ledgers-are-repaired-one-at-a-time.md). Ledgers are repaired one at a time.** A running node lost a segment of its log, its outputs and a part of its index of ledgers. It then stayed in `catching_up` and repaired 16 ledgers a second, and had not
+- **B, now [bug 101](bugs/bug-101-ledgers-are-repaired-one-at-a-time.md). Ledgers are repaired one at a time.** A running node lost a segment of its log, its outputs and a part of its index of ledgers. It then stayed in `catching_up` and repaired 16 ledgers a second, and had not
   confirmed a payment after 30 s (load 120). A repeat with the same seed held (load 19), and so did two earlier runs.
-- **C, now [bug 100](bug-100-a-label-without-its-checksum.md), and mended since. A damaged label can still keep a node from starting.** A label without a `checksum` counts as sound. So one flipped bit in that word and one in the network's hash make the folder seem another network's.
+- **C, now [bug 100](bugs/bug-100-a-label-without-its-checksum.md), and mended since. A damaged label can still keep a node from starting.** A label without a `checksum` counts as sound. So one flipped bit in that word and one in the network's hash make the folder seem another network's.
   Version 0.1.0 does the same. Deleting `data/label` ends it.
 
 **Failures that were not the system's.** The harness's four restarts failed at first, because `trust propose` now needs `--restarts-in` after a restart, and held once they gave it. The trial `gateway-audit`
@@ -905,7 +905,7 @@ Whoever ran them had read the nodes' code, and changed no rule of the checker. `
 Other faults took up to 20 s. 137 nodes on one busy machine may explain that, but the cause was not established. Many payments expired in that run, and were told so.
 
 **An earlier run broke `cut-off`:** `quick` at `f0a292a`, seed 1514219398. A validator that was unheard twice in a row took 4.5 s to find out the second time, because
-[an answered poll ran on](bugs-found.md#a-second-reading-by-someone-who-wrote-none-of-it). With that mended, the same seed held all 30.
+[an answered poll ran on](checks/bugs-found.md#a-second-reading-by-someone-who-wrote-none-of-it). With that mended, the same seed held all 30.
 
 ## The third runs with 29 promises
 

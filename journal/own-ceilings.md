@@ -3,7 +3,7 @@
 ## The problem
 
 One `max_firm_bytes` held for every firm. At its default of 12 MiB, a firm stopped at 57,000 wallets' payments a second. Raising it let any liar
-fill disks faster, by 90 GB a day for each MiB ([bug 58](bug-58-junk-fills-disks.md)). That entry assumed that firms have even shares. In a scheme of 300
+fill disks faster, by 90 GB a day for each MiB ([bug 58](bugs/bug-58-junk-fills-disks.md)). That entry assumed that firms have even shares. In a scheme of 300
 firms, one has 45% of the traffic, and most need less than the lowest ceiling of 1 MiB.
 
 ## The options

@@ -1,6 +1,6 @@
 # Pausing after a refusal
 
-It eases bugs [147](bug-147-new-payments-wait-behind-a-backlog.md) and [1175](bug-1175-dear-refusals-halve-an-overloaded-network.md).
+It eases bugs [147](bugs/bug-147-new-payments-wait-behind-a-backlog.md) and [1175](bugs/bug-1175-dear-refusals-halve-an-overloaded-network.md).
 
 ## The problem
 

@@ -16,7 +16,7 @@ and get a result for each transfer, which remittances that share a message alrea
 | **Each row goes by the call that a back end would make** | No rule can be bypassed, and whatever speeds up payments speeds up payouts | A row costs as much as a payment |
 
 A row's idempotency key names its payout, its number and its attempt, with a separator that is not ASCII. A field in the key would be tidier, but the text already travels everywhere: through a review that is allowed days later,
-through a cancellation's refusal, and into webhooks. No header can carry such a key, and bodies and forms are [checked for one](bug-193-a-form-passes-for-a-row.md).
+through a cancellation's refusal, and into webhooks. No header can carry such a key, and bodies and forms are [checked for one](bugs/bug-193-a-form-passes-for-a-row.md).
 
 A retry could have been a new payout of the failed rows. But then nothing in the books would stop two retries from both paying. So the books keep each row's attempt, at 5 bytes a row and a thousand to a database row,
 and a retry only raises one counter.

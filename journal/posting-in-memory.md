@@ -1,7 +1,7 @@
 # Posting in memory
 
 **The problem.** One gateway carried 5,600 payments a second, and the largest firm of the target sends 12,000. Each turn of the writer, each posting and each answer read its rows afresh, a table at a time.
-An answer also waited for its ledger's transaction, and so for every deposit in that ledger ([bug 184](bug-180-to-184-gaps-of-the-new-gateway.md)).
+An answer also waited for its ledger's transaction, and so for every deposit in that ledger ([bug 184](bugs/bug-180-to-184-gaps-of-the-new-gateway.md)).
 [The guide](../docs/internals/books.md#the-working-set) describes the result.
 
 **It now carries 12,000 a second with a million customers, but at a p99 of 1.6 s where the aim is 1.15 s. The later aim of 25,000 is missed by half.**

@@ -45,7 +45,7 @@ the nodes that remember the value can block any other.
 **What is left.**
 
 - With a whole quorum's disks lost, a newest ledger that lacks seals cannot be proved, and there is no safe override.
-- Two more stalls were mended later: [a stranded firm that rotates its admin key](bug-43-keys-changed-during-a-stall.md), and [firms that need each other](bug-45-firms-that-need-each-other.md).
+- Two more stalls were mended later: [a stranded firm that rotates its admin key](bugs/bug-43-keys-changed-during-a-stall.md), and [firms that need each other](bugs/bug-45-firms-that-need-each-other.md).
 
 **Two later stalls**, each about one drawn run in 10,000:
 

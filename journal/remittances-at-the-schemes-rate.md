@@ -29,7 +29,7 @@ The same commit has changes to the writer and to saving, and no change was timed
 | The usual remittance is cleared from the posted books, in the read that finds its sender | Clearing sets nothing aside, and the order passes the gate again. Every other outcome is still the writer's | One of its two turns of the writer. The cost is that a copy of a request whose first is in flight now writes a row of details that no record names, which stays until the customer is erased |
 | A partner's unpaid payees are counted at most every 0.1 s, and in memory in between | A look-up, and any refusal, counts afresh. Twins can each give away the last places within that time, where it was one batch's | 263 counts in 5 s at 3,000 orders a second became 103 at 5,000 |
 | A message's check of readiness shares the reads of its offers | That read fails too if the database is away or behind | A transaction for each message |
-| [Lost details are recalled in parallel](bug-240-slow-recalls.md) | | 20.5 s at 3,000 orders a second became 6.1 s at 2,000 |
+| [Lost details are recalled in parallel](bugs/bug-240-slow-recalls.md) | | 20.5 s at 3,000 orders a second became 6.1 s at 2,000 |
 
 ## What stands in between
 

@@ -2,7 +2,7 @@
 
 **The problem.** With a key and outputs for each customer, an exchange took 3.5 round trips between firms before its payment was sent: a quote, an announcement, a lease
 of the desk's outputs, and the desk's signature. Between regions its p99 was 3.4 s, where a node takes 0.54 s, and one desk carried 328 a second. Each partner also learned a
-customer's address, and with it that person's whole statement ([bug 131](bug-130-and-131-an-address-for-each-customer.md)).
+customer's address, and with it that person's whole statement ([bug 131](bugs/bug-130-and-131-an-address-for-each-customer.md)).
 
 Now the sender initiates a transfer between the firms' accounts, and at the same moment offers it to the payee's firm and the desk. Each authorizes it in an append of its own.
 That is one message and one ledger. [The guide](../docs/gateway/remittances.md) says what users see.

@@ -1,9 +1,9 @@
 # Repair by exchange
 
 **The problem.** A node sends each message once. What was lost was asked for only when a slot was six steps and at least 2 s overdue, by a reminder to every peer. A peer counted as unheard only
-after it had ignored one, and two relays were then drawn by lot every 2 s. So a needed firm that lost some links cost payments up to 20 s ([bug 111](bug-111-slow-ledgers-and-failing-firms.md)).
-A subscription held for 20 s, in both directions, at every relay that had been asked. Each flaw of that had got a rule of its own: bugs [95](bug-95-a-relay-passed-on-no-batches.md),
-[112](bug-112-a-relays-reminders-hid-its-requests.md) and [120](bug-120-a-paused-leader-buried-in-copies.md), and [the relay budget](relaying-for-liars.md).
+after it had ignored one, and two relays were then drawn by lot every 2 s. So a needed firm that lost some links cost payments up to 20 s ([bug 111](bugs/bug-111-slow-ledgers-and-failing-firms.md)).
+A subscription held for 20 s, in both directions, at every relay that had been asked. Each flaw of that had got a rule of its own: bugs [95](bugs/bug-95-a-relay-passed-on-no-batches.md),
+[112](bugs/bug-112-a-relays-reminders-hid-its-requests.md) and [120](bugs/bug-120-a-paused-leader-buried-in-copies.md), and [the relay budget](relaying-for-liars.md).
 
 **The decision.** A node whose slot or batch is one step late sends a summary to two peers, and gets what it lacks. [The argument for progress](../docs/internals/progress.md#repair-by-exchange) has the rules.
 
@@ -64,7 +64,7 @@ The numbers here are from the seeds 0 to 9, or from the one test that is named.
 
 Exchanges also let firms without a restart's file decide the survivors' slots, without being able to read their bodies. A node with amnesia then advised an override for a closed ledger. It now says that it cannot prove that ledger.
 
-New timing made one seed of `two_lying_leaders_…_within_two_seconds` take 2.5 s. Two liars had led three rounds in a row, since a slot's first leader has a second turn. That is [bug 162](bug-162-two-liars-lead-three-rounds.md), which is open.
+New timing made one seed of `two_lying_leaders_…_within_two_seconds` take 2.5 s. Two liars had led three rounds in a row, since a slot's first leader has a second turn. That is [bug 162](bugs/bug-162-two-liars-lead-three-rounds.md), which is open.
 
 ## What went
 
@@ -83,7 +83,7 @@ The code did not shrink: the exchange has about ten constants of its own, and mo
 
 - **Bug 111, with one slot at a time.** A needed firm with a single link makes each slot take 1.1 s, and a failed round or two can then pass 5 s. That test is still expected to fail. The one with overlapping slots passes.
 - **Chains.** Each hop is found by rotation, and the step allows for only two. The oracle's bound grows with the path for that reason.
-- **Packet loss ([bug 148](bug-148-sudden-delay.md)).** The simulator now models TCP's doubling timeout, though not its congestion window. Every path into a lossy node is lossy, so no routing ends this.
-- **Bugs [47](bug-47-a-thin-link-filled-with-copies.md) and [83](bug-83-a-cut-was-found-late.md)** are as they were, and their tests are still expected to fail. They and packet loss are now [stated requirements](../docs/operating/machines.md#what-a-validator-cannot-do-without).
+- **Packet loss ([bug 148](bugs/bug-148-sudden-delay.md)).** The simulator now models TCP's doubling timeout, though not its congestion window. Every path into a lossy node is lossy, so no routing ends this.
+- **Bugs [47](bugs/bug-47-a-thin-link-filled-with-copies.md) and [83](bugs/bug-83-a-cut-was-found-late.md)** are as they were, and their tests are still expected to fail. They and packet loss are now [stated requirements](../docs/operating/machines.md#what-a-validator-cannot-do-without).
 - **Copies count toward the asker's rate limit** at its partner, so a node with one link among 130 busy validators may get too few to vote in time.
 - **Evidence is rarer.** It needs both of a liar's stories at one node, and fewer copies now travel.

@@ -61,4 +61,4 @@ SQLite has no statistics, and took the index on time for every filter until each
 ## What the tests can catch
 
 Seven rules were removed in turn. The random schedules failed without five: the reservation of an intent in flight, the bound on refunds, the lapse, the cut of an authorization, and the money on hold. A scripted test caught the part of a refused credit.
-No test noticed the loss of the wait for an open transfer, without which a rival is refused although that transfer may yet fail, so a scripted test now asks for it. The campaign's sales also found [bug 192](bug-192-quotes-and-a-change-of-seed.md).
+No test noticed the loss of the wait for an open transfer, without which a rival is refused although that transfer may yet fail, so a scripted test now asks for it. The campaign's sales also found [bug 192](bugs/bug-192-quotes-and-a-change-of-seed.md).

@@ -1,7 +1,7 @@
 # Settlement accounts in the ledger
 
 **The problem.** A gateway keeps a key and outputs for each customer, and its database is the only record of what it has decided. After a failover a key paid twice,
-and [bugs 24](bug-24-a-restored-image-pays-again.md), [26](bug-26-a-rescan-misses-a-part.md) and [29](bug-29-resume-takes-things-on-trust.md) outlasted every patch,
+and [bugs 24](bugs/bug-24-a-restored-image-pays-again.md), [26](bugs/bug-26-a-rescan-misses-a-part.md) and [29](bugs/bug-29-resume-takes-things-on-trust.md) outlasted every patch,
 because nothing that the gateway signs depends on its database being current. A shop with 17,926 USD in small outputs could not withdraw 1,000.
 
 The remedy was drafted with a small model of ledger and books: one account for each firm, with the firm's decisions in its log. This entry covers the ledger's part,

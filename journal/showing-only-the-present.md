@@ -1,7 +1,7 @@
 # Showing only the present
 
 **The problem.** A node asked a quorum how far the ledger was only at its start, and served for good after that. So it went on serving after a snapshot
-with its memory was put back ([bug 1201](bug-1201-reads-went-backward-after-a-snapshot-with-memory.md)), and after it had slept through a fork ([bug 545](bug-545-a-node-outlives-a-fork.md)).
+with its memory was put back ([bug 1201](bugs/bug-1201-reads-went-backward-after-a-snapshot-with-memory.md)), and after it had slept through a fork ([bug 545](bugs/bug-545-a-node-outlives-a-fork.md)).
 
 | Option | What it misses | What it costs |
 | --- | --- | --- |

@@ -25,7 +25,7 @@ The same run of `cargo run --release -p trellis-ed25519 --example cost`, on a bu
 | ed25519-zebra | 23.5 | 20.7 | 17.6 | 15.2 | 14.9 | 16.8 |
 
 Ours has a fixed cost of about 350 µs, so groups under 20 still go to ed25519-zebra. In a running validator the checker went
-from 29 µs a payment to 3.9 (on separate machines; [`earlier-results.md`](earlier-results.md) has one machine).
+from 29 µs a payment to 3.9 (on separate machines; [`earlier-results.md`](measurements/earlier-results.md) has one machine).
 
 **Why it is fast.** Half of the library's time goes to the square roots that decode `A` and `R`. Those are the same 265 steps
 for every point, so sixteen go at once. The other half is Pippenger's method, whose buckets do not vectorize well, because
@@ -37,7 +37,7 @@ which stays in registers.
 - It handles no secret. It only verifies.
 - It can only *pass a group*. A group that it fails is searched, and each refusal is ed25519-zebra's. A slip in the arithmetic
   gives a random point, which is not zero, so it would cost time and not money. The exception is a wrong *sign* in decoding, which
-  gives a proper point. [That was checked on its own](review.md#the-arithmetic-in-doubles).
+  gives a proper point. [That was checked on its own](checks/review.md#the-arithmetic-in-doubles).
 - What is left is passing something that ed25519-zebra would refuse, or the reverse, through a difference in *rules*. The tests put
   every odd encoding, every point of small order, mixed-order keys, an oversized `s` and each single flipped bit through both.
 - The AVX-512 version is about 450 lines, with one `unsafe` call, made after the processor is asked what it has. The lab's checker does not use it.

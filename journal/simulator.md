@@ -47,7 +47,7 @@ One option was to demand nothing beyond the charter's two numbers. That is simpl
 do not, and `docs/safety.md` promises those runs something too. So the gate's tests are put to the nodes that are in fact faulty. A test checks, for
 every choice of firms within the margins of 1,000 drawn charters, that this excuses nobody.
 
-Before any fix, the new draws failed 37 of the first 1,000 seeds. Besides the known bugs they showed [nine new ones](bugs-found.md#once-the-simulator-went-by-the-gate).
+Before any fix, the new draws failed 37 of the first 1,000 seeds. Besides the known bugs they showed [nine new ones](checks/bugs-found.md#once-the-simulator-went-by-the-gate).
 A wrong guess on the way: with 2% of all losses allowed to leave no quorum, 16% of runs never had to show progress, since a run draws many losses.
 Allowing them in 3% of runs gives 11%.
 
@@ -143,5 +143,5 @@ afterwards. 200,000 seeds take about 17 minutes on 32 cores.
 
 **Bent draws.** All four stalls at `fc3bfd9` came in runs with trust edits. So about 100,000 more runs were made with a throwaway
 patch that bent the draws toward edits, changes of role, ledgers back to back, the lopsided graph and links that stay cut. They found
-[five more stalls](bugs-found.md), each of which would take some hundred thousand plain seeds to meet. Bend the draws after any change to
+[five more stalls](checks/bugs-found.md), each of which would take some hundred thousand plain seeds to meet. Bend the draws after any change to
 catching up or to relays.

@@ -51,7 +51,7 @@ The watcher's turns even out a firm: uncapped and with no lane busy, m01's valid
 network of 40.
 
 The simulator draws the setting, and has a graph with enough large firms to need go-betweens. Of 5,000 seeds one failed, for
-a reason that had nothing to do with batches (4965 in [`bugs-found.md`](bugs-found.md)). After that fix all 5,000 passed.
+a reason that had nothing to do with batches (4965 in [`bugs-found.md`](checks/bugs-found.md)). After that fix all 5,000 passed.
 
 ## At full size
 

@@ -4,7 +4,7 @@
 and 130 and 131 from the second. [Books on an account](books-on-accounts.md) remove both causes. This entry is about serving them, and what that cost.
 
 The parts have their own entries: [the engine](the-gateways-engine.md), [decisions](decisions-on-accounts.md), [remittances](remittances-in-one-ledger.md), [reads](reading-the-books.md)
-and [the upgrade](migrating-to-accounts.md). [An independent reading](reading-the-switch.md) and [the outside check](outside-check.md) came after.
+and [the upgrade](migrating-to-accounts.md). [An independent reading](checks/reading-the-switch.md) and [the outside check](outside-check.md) came after.
 
 ## What went
 
@@ -32,7 +32,7 @@ that each history must have, and compares the books, the webhooks and the accoun
 
 The directed tests of restores passed at their first run, but for a misleading error and details that were never fetched again. The campaigns then found what those could not, since they have twins and change seeds under load:
 
-- **[Bug 164](bug-164-a-twin-without-the-new-seed.md),** in which a twin skipped its own firm's records.
+- **[Bug 164](bugs/bug-164-a-twin-without-the-new-seed.md),** in which a twin skipped its own firm's records.
 - **A change of seed made a tenth of all remittances expire,** since it ends an account's open transfers, and a stalled partner had left many open. A transfer that lapses before its expiry now leaves its key undecided.
 - **Two copies of one request got different answers,** since only the copy that made the offer waited for the payee's name.
 

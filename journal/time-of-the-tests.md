@@ -16,7 +16,7 @@ An independent review took these from the logs of CI. Those with a ~ are its est
 | `upgrade`, `lab` and `timed` | 102, ~480, ~460 | In turn, each alone on the machine |
 | All other tests of real processes | 695 | In four *lanes*, side by side |
 
-So the machine mostly waited. Each test that had [failed by chance](tests-that-failed-by-chance.md) had been moved to where it ran alone, and lanes could not be added, since their tests had to keep to ranges of ports.
+So the machine mostly waited. Each test that had [failed by chance](checks/tests-that-failed-by-chance.md) had been moved to where it ran alone, and lanes could not be added, since their tests had to keep to ranges of ports.
 
 ## What changed
 

@@ -1,7 +1,7 @@
 # The upgrade and `rebuild` check before they destroy
 
 **The problem.** Both have a step that cannot be undone, and both took it on the word of the gateway's own tables. Independent tests lost money through each: see bugs
-[327](bug-327-a-late-upgrade-credits-deposits-twice.md) and [331](bug-331-a-cancelled-payout-pays-after-a-rebuild.md). None of the options was timed.
+[327](bugs/bug-327-a-late-upgrade-credits-deposits-twice.md) and [331](bugs/bug-331-a-cancelled-payout-pays-after-a-rebuild.md). None of the options was timed.
 
 ## Books that an old gateway has misread
 

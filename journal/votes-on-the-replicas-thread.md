@@ -37,7 +37,7 @@ was not built again, since it adds its length at both ends of every vote ([`waki
 | Reading the inputs of a client's payments | 12% of that thread | The workers that check a backlog's signatures read its inputs too (`afe1468`) |
 | Filling in outlines | 34% of that thread, with 137 nodes on 12 cores. The slower a node, the more it had to search | A draft keeps what it has found (`eadb237`) |
 
-These three were found by profile, and not timed one by one. The first cure had a fault of its own, which showed only on [separate machines](earlier-results.md#more-cores): looking up ids took
+These three were found by profile, and not timed one by one. The first cure had a fault of its own, which showed only on [separate machines](measurements/earlier-results.md#more-cores): looking up ids took
 two thirds of the thread in an overload. We blamed the number of tables and made them larger, which left a half. But every pending payment is looked for in the tip after each
 ledger, and that look-up had moved from a small table to a large one. The tip has its own again.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Nine of 192,000 drawn runs at `13aff14` stalled for want of bandwidth or processors ([the list](bugs-found.md#the-campaign-of-301500-seeds)). We counted what each link was given, by kind, and how much of it the same
+Nine of 192,000 drawn runs at `13aff14` stalled for want of bandwidth or processors ([the list](checks/bugs-found.md#the-campaign-of-301500-seeds)). We counted what each link was given, by kind, and how much of it the same
 receiver had been sent before.
 
 - **A node far behind** (six seeds). A lone validator closed 16 to 33 ledgers a second over a link of 400 kbit/s. Live votes, proposals and seals took up to 240 kbit/s of it, and the watcher threw them all away.

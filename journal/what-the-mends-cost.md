@@ -50,4 +50,4 @@ Refusals and payments within a firm still cost one more ledger. For remittances,
 
 **The whole command takes 57% more processor time.** That includes loading the customers and the final check, besides 26 s of load. Which part grew was not traced. If it is the orders, the highest rate has fallen.
 
-**Not timed:** payments in a freezable asset, which take one more ledger; the highest rate that a gateway carries; and the mends after `93b92b67`. Wallets have [their own cost](bug-1101-a-restored-journal-paid-again.md).
+**Not timed:** payments in a freezable asset, which take one more ledger; the highest rate that a gateway carries; and the mends after `93b92b67`. Wallets have [their own cost](bugs/bug-1101-a-restored-journal-paid-again.md).

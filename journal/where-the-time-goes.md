@@ -56,7 +56,7 @@ What a node sent can pass the cap, so that counter probably includes packets tha
 - **The gateway's round trips.** At 450 orders a second, the largest firm already takes 3.8 cores. At 5,000 in all, a mean of 9.2 of its database's connections were in use: 6.4 waited for the gateway, 2.4 ran, and 0.4 waited for the log.
   Its machine was a fifth idle when it fell behind. That profile traces that to the writer.
 - **A slower machine.** At 2,500 and 5,000, one node was last for most ledgers. It is in South America, and its host withheld about half of its time. No payment waits for it.
-- **The pace.** Ledgers fell from 7.2 to 2.9 a second on nodes that were two thirds idle, also with no cap. We did not trace that. The likely cause is the mend of [bug 1230](bug-1230-full-machines-had-no-slack.md), by which each 0.1 ms that timers are late adds 60 ms to the interval.
+- **The pace.** Ledgers fell from 7.2 to 2.9 a second on nodes that were two thirds idle, also with no cap. We did not trace that. The likely cause is the mend of [bug 1230](bugs/bug-1230-full-machines-had-no-slack.md), by which each 0.1 ms that timers are late adds 60 ms to the interval.
 
 ## Wallets' payments, at nodes
 

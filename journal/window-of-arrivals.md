@@ -1,6 +1,6 @@
 # The lane window goes by arrivals
 
-The sequel to [`lane-window.md`](lane-window.md). It mends [bug 148](bug-148-sudden-delay.md) in part, and the window's share of bug 146.
+The sequel to [`lane-window.md`](lane-window.md). It mends [bug 148](bugs/bug-148-sudden-delay.md) in part, and the window's share of bug 146.
 
 ## The problem
 
@@ -10,7 +10,7 @@ the slow ledgers had taken, and nodes refused payments on idle links.
 ## Options
 
 All figures are p99s in seconds from the simulator, on `small.toml`, one for each seed. *Lag* adds 300 ms to every link for 20 s, at 1,000 payments a second. *Thin* is
-[bug 80](bug-80-slow-after-a-shortage-of-bandwidth.md)'s scenario, from 15 s after a shortage, on links of 11 or 7.5 Mbit/s. Patience always includes one interval between slots.
+[bug 80](bugs/bug-80-slow-after-a-shortage-of-bandwidth.md)'s scenario, from 15 s after a shortage, on links of 11 or 7.5 Mbit/s. Patience always includes one interval between slots.
 
 | A batch has arrived when | Patience | Lag, and payments sent again | Thin, 11 | Thin, 7.5 |
 | --- | --- | --- | --- | --- |

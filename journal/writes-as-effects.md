@@ -1,7 +1,7 @@
 # Writes as effects
 
 **The problem.** A turn ended with up to three syncs in a row, and the replica read no vote meanwhile. With every sync at 100 ms, p99 on `small.toml` went from 0.7 s to 32 s on idle cores
-([bug 146](bug-145-146-149-slow-disks.md)). [Threads and links](../docs/node.md#writes-and-the-gate) has the design that replaced it.
+([bug 146](bugs/bug-145-146-149-slow-disks.md)). [Threads and links](../docs/node.md#writes-and-the-gate) has the design that replaced it.
 
 ## The floor
 

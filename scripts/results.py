@@ -1,4 +1,4 @@
-"""Makes the runs of journal/results-of-the-first-target.md, and draws their table and their plot.
+"""Makes the runs of journal/measurements/results-of-the-first-target.md, and draws their table and their plot.
 
     cargo build --release --workspace
     python3 scripts/results.py run OUT [NAME...]                 on this machine, one after another

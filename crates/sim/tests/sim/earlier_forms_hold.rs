@@ -1,4 +1,4 @@
-//! Scenarios in the form that they had before they were loosened. `journal/fault-tests-changed.md` has the verdicts.
+//! Scenarios in the form that they had before they were loosened. `journal/checks/fault-tests-changed.md` has the verdicts.
 
 use trellis_ledger::snapshot::Schedule;
 use trellis_replica::Stage;
