@@ -22,7 +22,7 @@ use crate::card::MOST_URLS;
 use crate::database::location;
 use crate::firm_name;
 use crate::ivms101::Person;
-use crate::model::Amounts;
+use crate::model::{Amounts, check_id};
 use crate::phone_prefix::{MOST_PREFIXES, PhonePrefix};
 
 const DEFAULT_SPARE_MEGABYTES: u32 = 2_048;
@@ -82,6 +82,7 @@ pub struct Config {
     pub webhook: Option<Webhook>,
     pub remittances: Option<Remittances>,
     pub compliance: Option<Compliance>,
+    pub core: Option<Core>,
     #[serde(default, rename = "token", skip_serializing_if = "Vec::is_empty")]
     pub tokens: Vec<Token>,
 }
@@ -103,10 +104,24 @@ pub struct Webhook {
     pub batch_size: Option<usize>,
 }
 
-impl Webhook {
-    fn has_strong_secret(&self) -> bool {
-        let key = BASE64_STANDARD.decode(self.secret.trim_start_matches("whsec_"));
-        key.is_ok_and(|key| key.len() >= LEAST_SECRET_BYTES)
+/// The firm's own ledger, which keeps its accounts. The gateway is then only their rail.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Core {
+    /// Is asked who has a number or an id that is no customer's, and whether it takes each remittance.
+    pub url: String,
+    /// Signs those calls, as a webhook's does.
+    pub secret: String,
+    /// The id of the customer that holds all the accounts' money.
+    pub pool: String,
+}
+
+fn check_secret(whose: &str, secret: &str) -> Result<(), SetupError> {
+    match BASE64_STANDARD.decode(secret.trim_start_matches("whsec_")) {
+        Ok(key) if key.len() >= LEAST_SECRET_BYTES => Ok(()),
+        _ => Err(SetupError::Config(format!(
+            "the {whose}'s secret must be whsec_ and the base64 of {LEAST_SECRET_BYTES} or more random bytes"
+        ))),
     }
 }
 
@@ -445,6 +460,7 @@ impl Config {
             webhook: None,
             remittances: None,
             compliance: None,
+            core: None,
             tokens: Vec::new(),
         }
     }
@@ -594,10 +610,10 @@ impl Config {
         if let Some(Token { name, .. }) = self.tokens.iter().find(|it| !names.insert(&it.name)) {
             return refuse(format!("two tokens are called {name}; rename one"));
         }
-        if self.webhook.iter().any(|hook| !hook.has_strong_secret()) {
-            return refuse(format!(
-                "the webhook's secret must be whsec_ and the base64 of {LEAST_SECRET_BYTES} or more random bytes"
-            ));
+        (self.webhook.iter()).try_for_each(|it| check_secret("webhook", &it.secret))?;
+        if let Some(core) = &self.core {
+            check_secret("core", &core.secret)?;
+            check_id(&core.pool).or_else(|error| refuse(format!("the core's `pool`: {error}")))?;
         }
         let mut batch_sizes = self.webhook.iter().filter_map(|hook| hook.batch_size);
         if batch_sizes.any(|size| !(1..=MAX_BATCH_SIZE).contains(&size)) {
@@ -645,7 +661,8 @@ impl Config {
             .webhook
             .iter()
             .map(|hook| &hook.url)
-            .chain(&compliance.screening_url);
+            .chain(&compliance.screening_url)
+            .chain(self.core.iter().map(|core| &core.url));
         for text in partners.chain(hooks) {
             let Ok(url) = reqwest::Url::parse(text) else {
                 let shown = text.rsplit('@').next().and_then(|it| it.split('?').next());
