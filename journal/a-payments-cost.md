@@ -3,7 +3,7 @@
 ## The problem
 
 At `5c0b2fb9` a wallet's payment cost a validator 7.3 µs at 200,000 a second. The aims were 3.5 µs, and 650,000 a second on four cores. **Both are missed.**
-The lab's load cost 36 µs a payment and gave out first, so it got [a load that is signed beforehand](../docs/lab.md#the-highest-rates). That costs 4.4 to 5.2 µs in requests of 50.
+The lab's load cost 36 µs a payment and gave out first, so it got [a load that is signed beforehand](../crates/lab/README.md#the-highest-rates). That costs 4.4 to 5.2 µs in requests of 50.
 
 ## The result
 

@@ -19,3 +19,14 @@ The whole step takes about 15 s. The tutorial's test takes 4 s, and compares wha
 
 **What rendering showed.** The operator's commands say who runs them in the first line of their block, where a test reads it. No renderer shows that line,
 so a reader could not tell which firm should run what. The book now shows it as a caption.
+
+## Keeping it a manual
+
+**The problem.** At `c65f484a` the book had 116,000 words. Its page on speed cited 14 commits, and two thirds of the journal's index listed bugs. A firm that tried it as a new member found rare restores among first steps, and refunds on three pages.
+
+| Question | Chosen | Instead of |
+| --- | --- | --- |
+| What to cut | What another page also says, and sentences that only announce or point. The last pass took it from 94,700 to 90,800 words, of which 300 went to the lab's README and 250 to the journal | Worked examples and reasons, which are what makes the concepts readable |
+| Where figures live | In one table, from which `scripts/plot-waits` draws the plot | A data file beside the page, which would be a second copy to keep in step |
+| Rare cases | At the end of their page | Pages of their own, which would break the links that errors and the changelog give |
+| The journal | Decisions at the top, with folders for bugs, checks and measurements | One index of 13,500 words |

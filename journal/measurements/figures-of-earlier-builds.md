@@ -1,6 +1,6 @@
 # Figures of earlier builds
 
-No decision. The book's page on speed had gathered the nodes' figures from a dozen commits. It now keeps one set, and these are all of them as they stood.
+No decision. The book's page on speed had gathered the nodes' figures from a dozen commits. It now keeps one set, and these are the others as they stood.
 Waits are p99s in seconds, figures in bold miss their aim, and each is one run unless several are given.
 
 ## At nodes
@@ -98,3 +98,22 @@ That has a million customers, and validators in seven regions. A wait ends with 
 | To one payee | 0.92 s | 1.10 s | 3.0 + 1.9 |
 
 The gateway then takes 1.1 to 1.3 GB. At 360 a second the p99 is 0.96 s, nearly all of which is the network's.
+
+With only a tenth of the database in memory, it saved 2,600 payments a second. Importing a million customers took 75 s on PostgreSQL.
+
+## Through gateways, before they ran on the engine
+
+These are from one machine.
+
+| `scheme-faults.toml` at `038f875d` and 3,000 a second | Aim | Within a firm | Remittance | Exchange |
+| --- | --- | --- | --- | --- |
+| Nodes, gateways, links and webhook receivers fail | 3 | 2.0 | 2.7 | 2.2 |
+| The largest firm's database fails over in a burst | 10 | 4.2 | 8.8 | 8.6 |
+
+After a database is restored, remittances take [6.1](../bugs/bug-240-slow-recalls.md) at 2,000 a second, where the aim is 10.
+
+| One part alone | Reached | Aim |
+| --- | --- | --- |
+| [One gateway](../../docs/gateway/running.md#how-much-it-carries), within the firm, with a million customers | At `6818d233`, 12,000 a second at 1.11, 18,000 at **3.4** and 25,000 at **11** | 1.15 |
+| One desk, by `workloads/desk.toml` | 5,000 exchanges a second at 1.29 | 1.4 |
+| A payout of 50,000 rows to three firms with no distance, by `tests/gateway/payout_load.js` | 5.9 | 10 |
