@@ -8,8 +8,9 @@ use crate::records::{
     Status, TreasuryOrder,
 };
 use crate::rows::{
-    Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits, Head, InForce,
-    Intended, Payout, PayoutPart, PayoutRow, Phone, Refused, Taking, TokenSpending, Transfer,
+    AccountSpending, Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits,
+    Head, InForce, Intended, Payout, PayoutPart, PayoutRow, Phone, Refused, Taking, TokenSpending,
+    Transfer,
 };
 use crate::table::{AnyTable, Table};
 use crate::values::{Id, Text};
@@ -115,6 +116,7 @@ tables! {
     refusals: Refused,
     treasury_orders: TreasuryOrder,
     takings: Taking,
+    account_spending: AccountSpending,
 }
 
 impl Books {

@@ -135,13 +135,14 @@ fn padded_length(record: &Record) -> usize {
     match record {
         Record::Deal(deal) if deal.route != Route::WithinFirm => {
             let order = deal.order.iter().map(|it| {
-                let texts = [&it.payer, &it.key.text, &it.key.token];
+                let texts = [it.payer.key(), &it.key.text, &it.key.token];
                 (
                     texts.iter().map(|it| it.as_str().len()).sum(),
                     ORDER_TEXT_BYTES,
                 )
             });
-            let credit = (deal.credit.iter()).map(|it| (it.customer.as_str().len(), ID_BYTES));
+            let credit =
+                (deal.credit.iter()).map(|it| (it.customer.key().as_str().len(), ID_BYTES));
             let gap = |(bytes, step): (usize, usize)| bytes.next_multiple_of(step) - bytes;
             length + order.chain(credit).map(gap).sum::<usize>()
         }
@@ -205,7 +206,7 @@ mod tests {
         envelope.fill(
             &mut append,
             &[Record::Erasure {
-                customer: Text::suspense(),
+                customer: Text::suspense().into(),
             }],
         );
         let others = Payload {

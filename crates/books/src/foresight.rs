@@ -5,8 +5,9 @@ use trellis_ledger::{AssetId, Hash, PaymentView};
 
 use crate::books::Tables;
 use crate::deciding::Request;
+use crate::party::Party;
 use crate::reader::{Appended, Extract, Fact};
-use crate::records::{Claim, Deal, Leg, Record, Refusal, Review};
+use crate::records::{Claim, Deal, Leg, Order, Record, Refusal, Review};
 use crate::rows::Deposits;
 use crate::values::{Id, Text};
 
@@ -19,6 +20,7 @@ pub struct Foresight {
     reviews: Vec<Text>,
     transfers: Vec<Hash>,
     claims: Vec<Claim>,
+    accounts: Vec<(Party, AssetId)>,
 }
 
 impl Request {
@@ -51,6 +53,7 @@ impl Foresight {
         tables.reviews.foresee(&self.reviews);
         tables.transfers.foresee(&self.transfers);
         tables.claims.foresee(&self.claims);
+        tables.account_spending.foresee(&self.accounts);
     }
 
     fn add_request(&mut self, request: &Request, network: &Hash) {
@@ -59,9 +62,10 @@ impl Foresight {
                 let order = &placement.order;
                 self.answers.push(order.key.id);
                 self.reviews.push(Review::id_of_order(order.key.id));
-                self.add_party((&order.payer, order.paid));
+                self.add_party((&order.payer.customer, order.paid));
+                self.add_account(order);
                 if let Some(payee) = order.payee() {
-                    self.add_party((payee, order.received));
+                    self.add_party((&payee.customer, order.received));
                 }
                 self.claims.extend(order.quote.map(Claim::Quote));
                 (&placement.trade, &placement.credit)
@@ -78,12 +82,18 @@ impl Foresight {
             _ => return,
         };
         (self.claims).extend(trade.iter().map(|it| Claim::Quote(it.quote)));
-        (credit.iter()).for_each(|it| self.add_party((&it.customer, it.money)));
+        (credit.iter()).for_each(|it| self.add_party((&it.customer.customer, it.money)));
     }
 
     fn add_party(&mut self, leg: Leg) {
         self.customers.push(leg.0.clone());
         self.add_balance(leg);
+    }
+
+    fn add_account(&mut self, order: &Order) {
+        if order.payer.is_account() {
+            self.accounts.push((order.payer.clone(), order.paid.asset));
+        }
     }
 
     fn add_balance(&mut self, (customer, money): Leg) {
@@ -93,6 +103,7 @@ impl Foresight {
     fn add_deal(&mut self, deal: &Deal) {
         self.answers.extend(deal.order.iter().map(|it| it.key.id));
         self.claims.extend(deal.claims().map(|(claim, _)| claim));
+        deal.order.iter().for_each(|it| self.add_account(it));
         deal.debits().for_each(|it| self.add_balance(it));
         deal.credits().for_each(|it| self.add_party(it));
     }

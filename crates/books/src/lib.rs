@@ -14,6 +14,7 @@
 //! | --- | --- |
 //! | [`records`] | What a firm decides. Their bytes are on the ledger for good |
 //! | [`rows`] | What the books hold |
+//! | `party` | A customer, or an account of the firm's own core ledger |
 //! | `keys`, `envelope`, `receipt` | The keys from a seed, the encryption of an append's records, and the proof of one record |
 //! | `compact`, `bindings` | How version 2 lays out an append, and the one reference of its remittances |
 //! | `books`, `table`, `encoded` | The books in memory: all of them, or the rows that a database has given so far, and the same as bytes |
@@ -31,6 +32,7 @@ mod encoded;
 mod envelope;
 mod foresight;
 mod keys;
+mod party;
 mod posting;
 mod reader;
 mod receipt;
@@ -52,6 +54,7 @@ pub use encoded::{EncodedChange, EncodedTable};
 pub use envelope::{Unreadable, sign_append};
 pub use foresight::Foresight;
 pub use keys::{AccountKeys, RecordsVersion, ViewKey};
+pub use party::Party;
 pub use posting::{Posted, Stop, post, reference_within_firm};
 pub use reader::{Extract, Reader};
 pub use receipt::{BookReceipt, BookReceiptError, RecordProof};

@@ -78,6 +78,8 @@ pub enum ErrorCode {
     RateTooLow,
     QuoteExpired,
     QuoteUsed,
+    /// The order's `deadline_ms` has passed.
+    TooLate,
     /// Earlier payments hold the outputs that this one needs.
     FundsInUse,
     /// Another firm's gateway did not answer, or not as it should.
@@ -103,7 +105,7 @@ impl ErrorCode {
             MethodNotAllowed => 405,
             KeyReused | StaleKey | PhoneTaken | FundsInUse | Held | AlreadyDecided => 409,
             Frozen | NotIssuer | Blocked | OverLimit | AlreadyRefunded => 422,
-            AlreadyPaid | NoLongerOpen | WrongAmount | PayeeChanged => 422,
+            AlreadyPaid | NoLongerOpen | WrongAmount | PayeeChanged | TooLate => 422,
             UnknownCustomer | UnknownFirm | UnknownPayee | InsufficientFunds | TooFragmented
             | BelowLeastAmount | Declined | NoQuote | RateTooLow | QuoteExpired | QuoteUsed => 422,
             TooManyLookUps => 429,
@@ -184,6 +186,7 @@ reasons! {
     RateTooLow: "the payee would get less than min_received",
     QuoteExpired: "the quote has expired; get another",
     QuoteUsed: "that quote has been used; get another",
+    TooLate: "its deadline_ms has passed",
     ;
     RefusedByScreening: "the screening service refused it",
     RefusedInReview: "it was refused in review",

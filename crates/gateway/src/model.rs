@@ -15,7 +15,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use trellis_books::Text;
+use trellis_books::{Party, Text};
 use trellis_client::api::Address;
 use trellis_ledger::Hash;
 use utoipa::ToSchema;
@@ -89,6 +89,35 @@ impl Customer {
     }
 }
 
+impl Customer {
+    /// One of this pool's accounts, with the name that the core has given. Its `id` is the party's key.
+    pub fn for_account(&self, account: &Text, name: Option<String>) -> Customer {
+        Customer {
+            id: format!("{}/{account}", self.id),
+            phone: None,
+            name,
+            accepts_remittances: true,
+            details_lost: false,
+            phone_lost: false,
+            name_lost: false,
+            ..*self
+        }
+    }
+
+    /// Itself, or the account that `party` is.
+    pub fn acting_for(self, party: &Party) -> Customer {
+        match party.account() {
+            Some(account) => self.for_account(account, None),
+            None => self,
+        }
+    }
+
+    pub fn party(&self) -> Reply<Party> {
+        let (customer, account) = Party::split_key(&self.id);
+        party_of(id_or_phone(customer)?, account)
+    }
+}
+
 /// A partner may get the error, so it names no customer.
 fn unless_lost<'a>(
     detail: &'a Option<String>,
@@ -159,6 +188,9 @@ pub struct Entry {
     /// Pass it to get the entries before this one.
     pub cursor: String,
     pub customer: String,
+    /// The account in your core, if `customer` is the pool.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub account: Option<String>,
     pub kind: EntryKind,
     pub asset: String,
     /// Negative if the balance fell.
@@ -205,13 +237,22 @@ pub struct HistoryPage {
     pub next: Option<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PaymentRequest {
     /// A customer's id or phone number.
     pub from: String,
-    /// The same, or any address.
+    /// The account in your core that pays, if `from` is the pool.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub from_account: Option<String>,
+    /// A customer's id or phone number, or any address.
     pub to: String,
+    /// The account that is paid, if `to` is the pool. The core is not asked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub to_account: Option<String>,
+    /// Needed for an account, and only then. No ledger that closes later pays it, and from then on it gets `too_late`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deadline_ms: Option<u64>,
     #[schema(example = "12.50")]
     pub amount: String,
     #[schema(example = "USD")]
@@ -225,6 +266,12 @@ pub struct PaymentRequest {
 pub struct RemittanceRequest {
     /// A customer's id or phone number.
     pub from: String,
+    /// The account in your core that pays, if `from` is the pool.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub from_account: Option<String>,
+    /// Needed for an account, and only then. No ledger that closes later pays it, and from then on it gets `too_late`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deadline_ms: Option<u64>,
     /// The payee's firm, by its name in the trust map.
     pub firm: String,
     /// The payee's id or phone number at that firm.
@@ -242,7 +289,7 @@ pub struct RemittanceRequest {
     pub desk: Option<String>,
     /// Refuse to pay if the payee would get less.
     pub min_received: Option<String>,
-    /// The sender, for the payee's firm alone. By default, the customer's name and a pseudonym.
+    /// The sender, for the payee's firm alone. By default, the customer's name and a pseudonym. An account has no name here.
     pub originator: Option<Person>,
     /// The payee, as the sender knows it. The payee's firm declines if its customer has another name. By default, the name that the payee's firm has, and a pseudonym.
     pub beneficiary: Option<Person>,
@@ -312,7 +359,13 @@ pub struct Payment {
     pub status: PaymentStatus,
     /// The id of the customer who pays.
     pub from: String,
+    /// The account that pays, if `from` is the pool.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub account: Option<String>,
     pub to: String,
+    /// The account that is paid, if `to` is this firm's pool.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub to_account: Option<String>,
     /// The other firm of a remittance or an exchange.
     pub firm: Option<String>,
     pub amount: String,
@@ -604,6 +657,21 @@ pub fn check_id(text: &str) -> Result<(), ApiError> {
         "{text:?} is no customer's id, which has up to {MAX_ID_BYTES} letters, digits and _.:- and begins with a \
          letter or digit, but not with trl1; a phone number is + and 7 to 15 digits"
     )))
+}
+
+/// Records keep it for good, so it must not be a number that names a person.
+pub fn account_id(text: &str) -> Reply<Text> {
+    check_id(text).map_err(|_| {
+        ErrorCode::BadRequest.because(format!(
+            "{text:?} is no account's id, which has up to {MAX_ID_BYTES} letters, digits and _.:- and begins with a \
+             letter or digit, but not with trl1"
+        ))
+    })?;
+    to_text("an id", text)
+}
+
+pub fn party_of(customer: Text, account: Option<&str>) -> Reply<Party> {
+    Ok(Party::new(customer, account.map(account_id).transpose()?))
 }
 
 /// Whether it is meant as one, rightly typed or not.

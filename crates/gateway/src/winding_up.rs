@@ -122,7 +122,7 @@ impl<'a> WindingUp<'a> {
                     to: claimant.address.clone(),
                     amount: assets.format(locked.asset, free),
                     asset: asset.clone(),
-                    reference: None,
+                    ..PaymentRequest::default()
                 };
                 paid.push(part(free, self.pay_despite_holds(&request).await?));
             }

@@ -162,10 +162,10 @@ impl Traffic {
         };
         let order = Order {
             key: self.key(from, is_row),
-            payer: self.customer(),
+            payer: self.customer().into(),
             paid,
             to: match to == from {
-                true => Destination::Customer(self.customer()),
+                true => Destination::Customer(self.customer().into()),
                 false => Destination::Remittance { firm: name(to) },
             },
             received: paid,
@@ -215,7 +215,7 @@ impl Traffic {
             self.firms[desk].deal(Some(authorization.clone()), |it| it.trade = Some(trade));
         }
         let credit = Credit {
-            customer: self.customer(),
+            customer: self.customer().into(),
             money: order.received,
             firm: name(from),
             source: Source::Remittance {

@@ -97,12 +97,13 @@ impl Encoder {
             | flag(TERMS, terms != (0, None, None));
         self.plain(&flags);
         self.key(&order.key);
+        let payer = self.pool_of(&order.payer);
         self.hide(|out| {
-            out.text(&order.payer);
+            out.text(payer);
             out.reference(&order.reference);
         });
         match &order.to {
-            Destination::Customer(payee) => self.text(payee),
+            Destination::Customer(payee) => self.party(payee),
             Destination::Remittance { firm } => self.name(firm, 0),
             other => self.plain(other),
         }
@@ -136,7 +137,8 @@ impl Encoder {
             Some(senders_id) => self.plain(&senders_id),
             None => self.plain(&(credit.source, credit.request)),
         }
-        self.hide(|out| out.text(&credit.customer));
+        let payee = self.pool_of(&credit.customer);
+        self.hide(|out| out.text(payee));
         self.money(credit.money, is_in_the_ledger);
         self.details(credit.details, flags);
     }
@@ -166,11 +168,11 @@ impl Decoder<'_> {
     }
 
     fn order(&mut self, moved: Option<(Money, Money)>) -> Option<Order> {
-        let (flags, key, payer) = (self.plain::<u8>()?, self.key()?, self.text()?);
+        let (flags, key, payer) = (self.plain::<u8>()?, self.key()?, self.party()?);
         let reference = self.reference(flags & REFERENCE)?;
         let to = match flags & (TO_CUSTOMER | TO_FIRM) {
             0 => self.plain()?,
-            TO_CUSTOMER => Destination::Customer(self.text()?),
+            TO_CUSTOMER => Destination::Customer(self.party()?),
             TO_FIRM => Destination::Remittance {
                 firm: self.name()?.0,
             },
@@ -218,7 +220,7 @@ impl Decoder<'_> {
             firm,
             source,
             request,
-            customer: self.text()?,
+            customer: self.party()?,
             money: self.money(is_in_the_ledger)?,
             details: self.details(flags, tie)?,
         })

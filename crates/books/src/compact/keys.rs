@@ -50,7 +50,7 @@ impl Encoder {
         self.key(key);
         self.details(*details, flags);
         if let Some(attempt) = attempt {
-            self.text(&attempt.customer);
+            self.party(&attempt.customer);
             self.plain(&attempt.money);
             self.reference(&attempt.reference);
         }
@@ -92,7 +92,7 @@ impl Decoder<'_> {
             details: self.details(flags, None)?,
             attempt: self.when(flags & ATTEMPT, |input| {
                 Some(Attempt {
-                    customer: input.text()?,
+                    customer: input.party()?,
                     money: input.plain()?,
                     reference: input.reference(flags & REFERENCE)?,
                 })

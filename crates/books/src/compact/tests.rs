@@ -5,6 +5,7 @@ use trellis_ledger::accounts::{Move, Payee, Terms};
 use trellis_ledger::{Hash, PublicKey};
 
 use super::*;
+use crate::party::Party;
 use crate::records::*;
 use crate::values::{Id, Money, Text};
 
@@ -21,6 +22,15 @@ fn text() -> impl Strategy<Value = Text> {
         "[ab]",
     ];
     texts.prop_map(|it| Text::new(it).unwrap())
+}
+
+fn party() -> impl Strategy<Value = Party> {
+    let account =
+        |(pool, id): (Text, Text)| Party::checked(pool.clone(), id).unwrap_or(pool.into());
+    prop_oneof![
+        text().prop_map(Party::from),
+        (text(), text()).prop_map(account)
+    ]
 }
 
 fn id() -> impl Strategy<Value = Id> {
@@ -50,7 +60,7 @@ prop_compose! {
 
 fn destination() -> impl Strategy<Value = Destination> {
     prop_oneof![
-        text().prop_map(Destination::Customer),
+        party().prop_map(Destination::Customer),
         text().prop_map(|firm| Destination::Remittance { firm }),
         (text(), id()).prop_map(|(firm, of)| Destination::Refund { firm, of }),
         hash().prop_map(|it| Destination::Address(PublicKey(it.0))),
@@ -59,7 +69,7 @@ fn destination() -> impl Strategy<Value = Destination> {
 
 prop_compose! {
     fn order()(
-        key in key(), payer in text(), paid in money(), to in destination(), received in money(), fee in 0..2u64,
+        key in key(), payer in party(), paid in money(), to in destination(), received in money(), fee in 0..2u64,
         quote in of(id()), reference in reference(), details in of(hash()), purpose in of(id().prop_map(Purpose::Capture)),
     ) -> Order {
         Order { key, payer, paid, to, received, fee, quote, reference, details, purpose }
@@ -74,16 +84,16 @@ prop_compose! {
 
 prop_compose! {
     fn credit()(
-        customer in text(), money in money(), firm in text(), senders_id in id(), refunded in of((id(), any::<u64>())),
+        customer in party(), money in money(), firm in text(), senders_id in id(), refunded in of((id(), any::<u64>())),
         request in of(id()), details in of(hash()),
     ) -> Credit {
         let source = refunded.map_or(Source::Remittance { senders_id }, |(of, part)| Source::Refund { of, senders_id, part });
-        Credit { customer, money, firm, source, request, details }
+        Credit { customer: customer.into(), money, firm, source, request, details }
     }
 }
 
 prop_compose! {
-    fn refusal()(key in key(), details in of(hash()), attempt in of((text(), money(), reference()))) -> Refusal {
+    fn refusal()(key in key(), details in of(hash()), attempt in of((party(), money(), reference()))) -> Refusal {
         let attempt = attempt.map(|(customer, money, reference)| Attempt { customer, money, reference });
         Refusal { key, reason: Reason::Blocked, details, attempt }
     }
@@ -133,7 +143,7 @@ fn items() -> impl Strategy<Value = Vec<Item>> {
         6 => deal().prop_map(|it| Record::Deal(it.into())),
         1 => refusal().prop_map(Record::Refusal),
         1 => refusal().prop_map(Record::Shortfall),
-        1 => text().prop_map(|customer| Record::Erasure { customer }),
+        1 => party().prop_map(|customer| Record::Erasure { customer }),
     ];
     let as_a_writer_has_them = |(record, step): Item| match (&record, &step) {
         (Record::Deal(_), _) | (_, Some(Step::Cancel { .. })) => (record, step),
@@ -221,9 +231,9 @@ proptest! {
             // Or it might be a firm's name too.
             let token = Text::new(token.as_str().replace(|_| true, ".")).unwrap();
             let key = Key { text, token, ..order.key.clone() };
-            let order = Some(Order { key, payer: customer.clone(), reference, ..order.clone() });
+            let order = Some(Order { key, payer: customer.clone().into(), reference, ..order.clone() });
             let sent = Deal { order, trade: None, credit: None, ..deal.clone() };
-            let credit = Some(Credit { customer, ..credit.clone() });
+            let credit = Some(Credit { customer: customer.into(), ..credit.clone() });
             let received = Deal { order: None, credit, ..sent.clone() };
             [(sent, initiation(&[])), (received, authorization(Hash::default()))].map(|(deal, step)| length([(deal, Some(step))]))
         });
@@ -237,8 +247,8 @@ proptest! {
         let paying = |paid, customer: &str| {
             let customer = Text::new(customer).unwrap();
             let key = Key { text: customer.clone(), ..order.key.clone() };
-            let (to, reference) = (Destination::Customer(customer.clone()), customer.as_str().into());
-            let order = Order { key, payer: customer, to, reference, paid, received: paid, ..order.clone() };
+            let (to, reference) = (Destination::Customer(customer.clone().into()), customer.as_str().into());
+            let order = Order { key, payer: customer.into(), to, reference, paid, received: paid, ..order.clone() };
             (Deal { order: Some(order), ..deal.clone() }, None)
         };
         let same = length([paying(amounts[0], "customer-1"), paying(amounts[0], "customer-1")]);

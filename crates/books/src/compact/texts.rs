@@ -1,6 +1,7 @@
 //! Texts, each in the first form that it fits. A varint has its length, above two bits for that form.
 
 use super::fields::{Decoder, Encoder};
+use crate::party::Party;
 use crate::values::{MAX_TEXT_BYTES, Text};
 
 /// In small letters, with its four hyphens. It has no length.
@@ -8,6 +9,8 @@ const UUID: usize = 0;
 const HEX: usize = 1;
 const WORD: usize = 2;
 const WHOLE: usize = 3;
+/// In place of a text's head, it says that a pool's name and an account's id follow.
+const ACCOUNT: u8 = 1 << 2 | UUID as u8;
 
 /// [`HEX`] has the first 16, in four bits each, and [`WORD`] all of them in six.
 const SYMBOLS: &[u8; 64] = b"0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ-_";
@@ -65,7 +68,22 @@ impl Encoder {
         self.bytes.extend((count > 0).then_some(waiting as u8));
     }
 
-    /// A token's or a firm's, which no customer chooses. It is spelled out once an append, and then has a number from 1 on.
+    /// Begins a party, and returns the id that must follow. A pool is the same for all accounts, so its length need not be hidden.
+    pub fn pool_of<'p>(&mut self, party: &'p Party) -> &'p Text {
+        let Some(account) = party.account() else {
+            return &party.customer;
+        };
+        self.plain(&ACCOUNT);
+        self.name(&party.customer, 0);
+        account
+    }
+
+    pub fn party(&mut self, party: &Party) {
+        let id = self.pool_of(party);
+        self.text(id);
+    }
+
+    /// A token's, a firm's or a pool's, which no customer chooses. It is spelled out once an append, and then has a number from 1 on.
     /// Three bits of `flags` go below that number.
     pub fn name(&mut self, name: &Text, flags: u8) {
         let number = self.names.get(name).copied();
@@ -118,6 +136,16 @@ impl Decoder<'_> {
             (waiting, count) = (waiting >> bits, count - bits);
         }
         Some(text)
+    }
+
+    pub fn party(&mut self) -> Option<Party> {
+        match self.rest.strip_prefix(&[ACCOUNT]) {
+            None => self.text().map(Party::from),
+            Some(rest) => {
+                self.rest = rest;
+                Party::checked(self.name()?.0, self.text()?).ok()
+            }
+        }
     }
 
     /// With its flags.

@@ -107,14 +107,15 @@ pub fn change(draft: &mut Draft, change: &Change, since: u64) -> Decided {
             (tables.customers.get(&new.customer))
                 .map(|it| (it.controls_changed, it.controls == *new)),
         ),
-        Change::Erasure(id) => (
+        // An account's changes no row.
+        Change::Erasure(party) => (
             Item::new(
                 Record::Erasure {
-                    customer: id.clone(),
+                    customer: party.clone(),
                 },
-                Subject::Customer(id.clone()),
+                Subject::Customer(party.key().clone()),
             ),
-            tables.customers.get(id).map(|it| (it.changed, false)),
+            (tables.customers.get(&party.customer)).map(|it| (it.changed, party.is_account())),
         ),
         Change::Setting(new) => (
             Item::new(Record::Setting(new.clone()), Subject::Setting(new.name())),

@@ -10,6 +10,7 @@ use super::grounds::check_phone;
 use super::request::{Decision, Placement};
 use super::reserved::Subject;
 use crate::keys::RecordsVersion;
+use crate::party::Party;
 use crate::records::{
     Cancellation, Claim, Credit, Deal, Destination, Key, Order, Purpose, Reason, Record, Refusal,
     Review, ReviewState, Route, SettingName, Trade, net_of_moves,
@@ -40,6 +41,8 @@ pub fn refuse_if_declined(draft: &mut Draft, order: &Order, decided: Decided) ->
     }
     let refusal = Refusal::of(order, reason);
     let record = match reason {
+        // `admit` has seen that the key is undecided. It may have an open review, which must not keep the core's money reserved.
+        Reason::TooLate => return draft.push_unwitnessed(refusal, &order.payer),
         _ if !may_skip_the_witness(draft, order) => return refuse(draft, &refusal, &order.payer),
         Reason::InsufficientFunds => Record::Shortfall(refusal),
         // Only an append lifts a block, so the ledger's conflict check covers this one.
@@ -56,7 +59,12 @@ fn may_skip_the_witness(draft: &mut Draft, order: &Order) -> bool {
     draft.version >= RecordsVersion::Two
         && matches!(order.purpose, None | Some(Purpose::Request(_)))
         && !matches!(order.to, Destination::Refund { .. })
-        && draft.books.tables.customers.get(&order.payer).is_some()
+        && draft
+            .books
+            .tables
+            .customers
+            .get(&order.payer.customer)
+            .is_some()
 }
 
 /// Whether the order is a row, and every other row would be refused for the same `reason`. Its key then stays undecided.
@@ -64,7 +72,7 @@ fn stops_all_rows(draft: &mut Draft, order: &Order, reason: Reason) -> bool {
     order.key.payout_row().is_some()
         && match reason {
             Reason::InsufficientFunds | Reason::OverLimit | Reason::Frozen => true,
-            Reason::Blocked => (draft.books.tables.customers.get(&order.payer))
+            Reason::Blocked => (draft.books.tables.customers.get(&order.payer.customer))
                 .is_some_and(|it| it.controls.blocked),
             _ => false,
         }
@@ -73,7 +81,13 @@ fn stops_all_rows(draft: &mut Draft, order: &Order, reason: Reason) -> bool {
 /// Checks that the order still means what it did when it came, and when it was reviewed.
 pub fn admit(draft: &mut Draft, placement: &Placement) -> Result<(Deal, Clearance), Decision> {
     let mut order = placement.order.clone();
-    let review = undecided(draft, &order.key)?;
+    let review = undecided(draft, &order.key);
+    let is_late = (placement.deadline_ms).is_some_and(|it| it <= draft.now_ms());
+    decline_if(
+        is_late && matches!(review, Ok(_) | Err(Decision::Held)),
+        Reason::TooLate,
+    )?;
+    let review = review?;
     for (phone, customer) in &placement.named {
         check_phone(draft, phone, customer.as_ref())?;
     }
@@ -117,7 +131,8 @@ fn place(draft: &mut Draft, placement: &Placement) -> Decided {
         has_expired && placement.order.quote.is_none(),
         Decision::Overtaken,
     )?;
-    let deadline_ms = set_deadline(draft, &mut deal);
+    let limits = [placement.deadline_ms, placement.settle_by_ms];
+    let deadline_ms = set_deadline(draft, &mut deal, limits.into_iter().flatten().min())?;
     let step = (placement.terms.as_ref())
         .map(|it| initiation(draft, it, placement.binding, deadline_ms))
         .transpose()?;
@@ -149,13 +164,21 @@ fn place(draft: &mut Draft, placement: &Placement) -> Decided {
     Ok(())
 }
 
-/// A transfer that pays a request must not outlast it.
-fn set_deadline(draft: &mut Draft, deal: &mut Deal) -> u64 {
+/// A transfer must not outlast the request that it pays, or the time that the core has given.
+fn set_deadline(
+    draft: &mut Draft,
+    deal: &mut Deal,
+    cores_ms: Option<u64>,
+) -> Result<u64, Decision> {
+    if let Some(cores_ms) = cores_ms {
+        stop_if(!deal.has_account(), Decision::Malformed)?;
+        stop_if(cores_ms <= draft.now_ms(), Decision::Overtaken)?;
+    }
     let row = deal
         .intent()
         .and_then(|id| draft.books.tables.intents.get(&id));
-    deal.deadline_ms = row.map(Intended::expires_ms);
-    deal.deadline_ms.unwrap_or(u64::MAX)
+    deal.deadline_ms = (row.map(Intended::expires_ms).into_iter().chain(cores_ms)).min();
+    Ok(deal.deadline_ms.unwrap_or(u64::MAX))
 }
 
 fn initiation(
@@ -198,6 +221,7 @@ pub fn authorize(
     credit: &Option<Credit>,
     is_screened: bool,
     phone: &Option<Text>,
+    settle_by_ms: Option<u64>,
 ) -> Decided {
     let id = transfer.id(&draft.network).ok_or(Decision::Malformed)?;
     check_unauthorized(draft, id, trade, credit)?;
@@ -229,11 +253,11 @@ pub fn authorize(
         expiry_ms: terms
             .expiry_ms
             .min(draft.now_ms() + rested_ms + AUTHORIZATION_MS)
-            .min(set_deadline(draft, &mut deal)),
+            .min(set_deadline(draft, &mut deal, settle_by_ms)?),
     };
     draft.await_changes(&Subject::Transfer(id))?;
     if let Some(phone) = phone {
-        check_phone(draft, phone, credit.as_ref().map(|it| &it.customer))?;
+        check_phone(draft, phone, credit.as_ref().and_then(Credit::holder))?;
     }
     (deal.partner().iter()).try_for_each(|it| dealing::check_account(draft, it, *initiator))?;
     let taken = dealing::check_terms(draft, &deal)?;
@@ -289,7 +313,7 @@ pub fn cancel(draft: &mut Draft, cancellation: &Cancellation) -> Decided {
     })
 }
 
-pub fn refuse(draft: &mut Draft, refusal: &Refusal, payer: &Text) -> Decided {
+pub fn refuse(draft: &mut Draft, refusal: &Refusal, payer: &Party) -> Decided {
     undecided(draft, &refusal.key)?;
     draft.push_refusal(refusal.clone(), payer)
 }

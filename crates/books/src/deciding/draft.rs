@@ -18,6 +18,7 @@ use crate::bindings::Bindings;
 use crate::books::{Books, RowsNeeded};
 use crate::envelope::{draft_append, most_bytes, most_fixed_bytes};
 use crate::keys::{AccountKeys, RecordsVersion};
+use crate::party::Party;
 use crate::records::{Reason, Record, Refusal, Route};
 use crate::rows::Stage;
 use crate::values::{DAY_MS, Id, Text};
@@ -244,18 +245,24 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    pub fn push_refusal(&mut self, mut refusal: Refusal, payer: &Text) -> Decided {
+    pub fn push_refusal(&mut self, refusal: Refusal, payer: &Party) -> Decided {
         self.await_the_present()?;
+        self.push_unwitnessed(refusal, payer)
+    }
+
+    /// For a reason that no later ledger can undo, unless that has an append.
+    pub fn push_unwitnessed(&mut self, mut refusal: Refusal, payer: &Party) -> Decided {
         let (key, customers) = (refusal.key.id, &mut self.books.tables.customers);
         // What is no customer's id may be a phone number, which no record may have.
         refusal
             .attempt
-            .take_if(|it| customers.get(&it.customer).is_none());
+            .take_if(|it| customers.get(&it.customer.customer).is_none());
         self.push_unpaid(Record::Refusal(refusal), key, payer)
     }
 
     /// A record under an idempotency key that costs its payer nothing.
-    pub fn push_unpaid(&mut self, record: Record, key: Id, payer: &Text) -> Decided {
+    pub fn push_unpaid(&mut self, record: Record, key: Id, payer: &Party) -> Decided {
+        let payer = payer.key();
         self.await_changes(&Subject::Key(key))?;
         stop_if(
             !self.earlier_refusals.has_room_for(payer, &self.refusals),

@@ -1,10 +1,11 @@
 //! The gate that every deal passes: payments, remittances, refunds and the desk's trades. Only the posted books can refuse one.
 
 use super::draft::{Decided, Draft, decline_if, stop_if, wait_unless};
-use super::limits::{check_customers_limit, check_tokens_limit};
+use super::limits::{check_accounts_limit, check_customers_limit, check_tokens_limit};
 use super::request::Decision;
 use super::reserved::{Budget, Subject};
 use super::{refunds, shares};
+use crate::party::Party;
 use crate::records::{Claim, Credit, Deal, Leg, Order, Reason, Review, Route, SettingName, Source};
 use crate::rows::IntentState;
 use crate::values::{Money, Text};
@@ -35,6 +36,7 @@ pub struct Passed {
 
 pub fn pass(draft: &mut Draft, deal: Deal, clearance: Clearance) -> Result<Passed, Decision> {
     draft.await_changes(&Subject::Setting(SettingName::Policy))?;
+    deal.parties().try_for_each(|it| check_pool(draft, it))?;
     // Every check is made, so that a refusal comes before a wait, and all rows are asked for at once.
     let customers = deal.debits().chain(deal.credits());
     let mut checks = Vec::from_iter(
@@ -49,6 +51,7 @@ pub fn pass(draft: &mut Draft, deal: Deal, clearance: Clearance) -> Result<Passe
         deal.spends()
             .map(|leg| shares::blame(&deal, leg, check_customers_limit(draft, leg, deal.day()))),
     );
+    checks.extend((deal.accounts_order()).map(|it| check_accounts_limit(draft, it, deal.day())));
     checks.extend(
         deal.spending_order()
             .map(|it| check_tokens_limit(draft, it, deal.day())),
@@ -57,7 +60,7 @@ pub fn pass(draft: &mut Draft, deal: Deal, clearance: Clearance) -> Result<Passe
     for leg in deal.debits() {
         let unlocked = returned
             .as_ref()
-            .filter(|it| (&it.customer, it.money) == leg);
+            .filter(|it| (&it.customer.customer, it.money) == leg);
         let funds = check_funds(draft, leg, unlocked.map_or(on_hold, Review::locked));
         checks.push(shares::blame(&deal, leg, funds));
     }
@@ -90,6 +93,16 @@ pub fn check_token(draft: &mut Draft, token: &Text) -> Decided {
     stop_if(is_revoked, Decision::Revoked)
 }
 
+/// Otherwise a made-up account would get any customer past screening and its daily limit.
+pub fn check_pool(draft: &mut Draft, party: &Party) -> Decided {
+    if !party.is_account() {
+        return Ok(());
+    }
+    draft.await_changes(&Subject::Setting(SettingName::Policy))?;
+    let pool = (draft.books.tables.policy()).and_then(|it| it.dealing.pool.as_ref());
+    stop_if(pool != Some(&party.customer), Decision::NotThePool)
+}
+
 pub fn check_approval(draft: &mut Draft, Money { asset, amount }: Money) -> Decided {
     let mut thresholds = draft
         .books
@@ -112,8 +125,14 @@ fn check_clearance(draft: &mut Draft, deal: &Deal, clearance: Clearance) -> Deci
         return Ok(());
     }
     let screens = draft.books.tables.rules().is_some_and(|it| it.screens);
+    // The core screens its own accounts.
+    let is_cores = match (&deal.order, &deal.credit) {
+        (Some(order), _) => order.payer.is_account(),
+        (None, Some(credit)) => credit.customer.is_account() && deal.trade.is_none(),
+        (None, None) => false,
+    };
     stop_if(
-        screens && clearance == Clearance::Nobody,
+        screens && clearance == Clearance::Nobody && !is_cores,
         Decision::Unscreened,
     )?;
     match &deal.order {
@@ -131,9 +150,13 @@ pub fn check_customer(draft: &mut Draft, id: &Text) -> Decided {
     }
 }
 
+/// The core says whether an account takes remittances.
 fn check_payee(draft: &mut Draft, credit: &Credit) -> Decided {
-    draft.await_changes(&Subject::Customer(credit.customer.clone()))?;
-    let customer = draft.books.tables.customers.get(&credit.customer);
+    let Some(id) = credit.holder() else {
+        return Ok(());
+    };
+    draft.await_changes(&Subject::Customer(id.clone()))?;
+    let customer = draft.books.tables.customers.get(id);
     let is_closed = customer.is_some_and(|it| !it.profile.accepts_remittances);
     decline_if(
         is_closed && matches!(credit.source, Source::Remittance { .. }),

@@ -20,7 +20,8 @@ pub fn ask_for_payment(
         check_phone(draft, phone, customer.as_ref())?;
     }
     gate::check_token(draft, &intent.key.token)?;
-    match gate::check_customer(draft, &intent.payee) {
+    gate::check_pool(draft, &intent.payee)?;
+    match gate::check_customer(draft, &intent.payee.customer) {
         Ok(()) => record(
             draft,
             Intent {
@@ -50,17 +51,19 @@ pub fn hold(draft: &mut Draft, placement: &Placement, lifetime_ms: u64) -> Decid
     let decided = admit(draft, placement).and_then(|(deal, clearance)| {
         let order = gate::pass(draft, deal, clearance)?.deal.order;
         let order = order.filter(|it| it.purpose.is_none() && !it.spends_nothing());
+        // An account's holds stay in the core.
+        let order = order.filter(|it| !it.payer.is_account());
         let order = order.ok_or(Decision::Malformed)?;
         let intent = Intent {
             payee: order.payee().ok_or(Decision::Malformed)?.clone(),
             key: order.key,
-            payer: Some(order.payer.clone()),
+            payer: Some(order.payer.customer.clone()),
             money: order.paid,
             reference: order.reference,
             lifetime_ms,
         };
         record(draft, intent)?;
-        let balance = Budget::Balance(order.payer, order.paid.asset);
+        let balance = Budget::Balance(order.payer.customer, order.paid.asset);
         draft.reserved.take(balance, order.paid.amount);
         Ok(())
     });

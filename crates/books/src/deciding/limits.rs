@@ -1,4 +1,4 @@
-//! The daily limits of customers and of tokens.
+//! The daily limits of customers, of accounts and of tokens.
 //!
 //! A transfer counts from when it is begun, and no longer if it is cancelled. So what is still open makes an order wait, and
 //! only what has ended can refuse it.
@@ -6,17 +6,14 @@
 use trellis_ledger::AssetId;
 
 use super::draft::{Decided, Draft, decline_if};
+use super::request::Decision;
 use super::reserved::{Budget, Subject};
 use crate::records::{Leg, Order, Reason};
-use crate::values::Money;
+use crate::values::{Money, Text};
 
 pub fn check_customers_limit(draft: &mut Draft, (customer, money): Leg, day: u64) -> Decided {
-    draft.await_changes(&Subject::Customer(customer.clone()))?;
-    let tables = &mut draft.books.tables;
-    let own = (tables.customers.get(customer))
-        .and_then(|it| limit_in(&it.controls.daily_limits, money.asset));
-    let limit = own.or_else(|| limit_in(&tables.rules()?.customer_daily_limits, money.asset));
-    let balance = tables.balance(customer, money.asset);
+    let limit = limit_of(draft, customer, money.asset)?;
+    let balance = draft.books.tables.balance(customer, money.asset);
     let Some(limit) = limit else { return Ok(()) };
     let budget = Budget::CustomerLimit(customer.clone(), money.asset, day);
     check(
@@ -26,6 +23,25 @@ pub fn check_customers_limit(draft: &mut Draft, (customer, money): Leg, day: u64
         money.amount,
         |_| balance.held,
     )
+}
+
+/// Each account has the whole limit of its pool.
+pub fn check_accounts_limit(draft: &mut Draft, order: &Order, day: u64) -> Decided {
+    let Order { payer, paid, .. } = order;
+    let limit = limit_of(draft, &payer.customer, paid.asset)?;
+    let row = (draft.books.tables.account_spending).get(&(payer.clone(), paid.asset));
+    let (spent, held) = row.map_or((0, 0), |it| (it.spent.on(day), it.held));
+    let Some(limit) = limit else { return Ok(()) };
+    let budget = Budget::CustomerLimit(payer.key().clone(), paid.asset, day);
+    check(draft, &budget, (limit, spent), paid.amount, |_| held)
+}
+
+fn limit_of(draft: &mut Draft, customer: &Text, asset: AssetId) -> Result<Option<i128>, Decision> {
+    draft.await_changes(&Subject::Customer(customer.clone()))?;
+    let tables = &mut draft.books.tables;
+    let own =
+        (tables.customers.get(customer)).and_then(|it| limit_in(&it.controls.daily_limits, asset));
+    Ok(own.or_else(|| limit_in(&tables.rules()?.customer_daily_limits, asset)))
 }
 
 pub fn check_tokens_limit(draft: &mut Draft, Order { key, paid, .. }: &Order, day: u64) -> Decided {

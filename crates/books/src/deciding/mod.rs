@@ -252,7 +252,11 @@ fn decide(draft: &mut Draft, Asked { request, grounds }: &Asked, proven: Stamp) 
     match draft.grounds.and(decided) {
         Ok(()) => Recorded,
         // No append follows these, so not even the conflict check would tell that the books are behind.
-        Err(Declined(_) | OutsideTerms(_) | PhoneTaken | Revoked) if !draft.is_present => Behind,
+        Err(Declined(_) | OutsideTerms(_) | PhoneTaken | Revoked | NotThePool)
+            if !draft.is_present =>
+        {
+            Behind
+        }
         Err(decision) => decision,
     }
 }
@@ -269,7 +273,16 @@ fn record(draft: &mut Draft, request: &Request) -> Decided {
             credit,
             is_screened,
             phone,
-        } => deals::authorize(draft, transfer, trade, credit, *is_screened, phone),
+            settle_by_ms,
+        } => deals::authorize(
+            draft,
+            transfer,
+            trade,
+            credit,
+            *is_screened,
+            phone,
+            *settle_by_ms,
+        ),
         Request::Cancel(cancellation) => deals::cancel(draft, cancellation),
         Request::Refuse { refusal, payer } => deals::refuse(draft, refusal, payer),
         Request::Ping => draft.push(Item {

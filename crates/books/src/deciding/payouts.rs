@@ -90,6 +90,9 @@ pub fn steer(draft: &mut Draft, steering: &Steering, version: Option<u32>) -> De
         Decision::Overtaken,
     )?;
     stop_if(!payout.admits(steering.action), Decision::Stopped)?;
+    // The core may have released what it had reserved for the rows that failed.
+    let is_unfunded = steering.action == PayoutAction::Retry && payout.order.payer.is_account();
+    decline_if(is_unfunded, Reason::Declined)?;
     // A person's late word must not undo `completed`. The gateway's own pause still binds a later retry.
     let stops = matches!(
         steering.action,

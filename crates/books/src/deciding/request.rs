@@ -3,6 +3,7 @@
 use trellis_ledger::accounts::{Terms, Transfer};
 use trellis_ledger::{Hash, PublicKey, SecretKey};
 
+use crate::party::Party;
 use crate::records::{
     Breach, Cancellation, Chunk, Controls, Credit, Ending, Intent, Key, Order, PayoutOrder, Pin,
     Profile, Reason, Referral, Refusal, Setting, Steering, Trade, TreasuryOrder, Verdict,
@@ -10,6 +11,10 @@ use crate::records::{
 use crate::values::{Id, Text};
 
 #[derive(Clone, Debug)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "the largest is among the commonest"
+)]
 pub enum Request {
     Base(Chunk),
     Order(Box<Placement>),
@@ -24,12 +29,14 @@ pub enum Request {
         is_screened: bool,
         /// The number by which the partner named the credit's customer.
         phone: Option<Text>,
+        /// As in a [`Placement`].
+        settle_by_ms: Option<u64>,
     },
     Cancel(Cancellation),
     /// For a reason that the books cannot see, such as a desk's price. It counts against the budget of `payer`.
     Refuse {
         refusal: Refusal,
-        payer: Text,
+        payer: Party,
     },
     Refer(Referral),
     Verdict(Verdict),
@@ -85,6 +92,10 @@ pub struct Placement {
     /// The phone numbers in its request, each with the customer that it was taken for.
     pub named: Vec<(Text, Option<Text>)>,
     pub freeze: Option<Freezing>,
+    /// Only for an account's order. No ledger that closes later pays it, and from then on it is refused.
+    pub deadline_ms: Option<u64>,
+    /// Until when the core takes the credit to its account. After that it is [`Decision::Overtaken`], and the core must be asked again.
+    pub settle_by_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -118,7 +129,7 @@ pub enum Change {
     /// One that is to be credited to its customer, whose profile stays as it is. Its `serial` does not count.
     OtherAddress(crate::rows::Address),
     Controls(Controls),
-    Erasure(Text),
+    Erasure(Party),
     Setting(Setting),
 }
 
@@ -171,6 +182,8 @@ pub enum Decision {
     Overtaken,
     /// It has no idempotency key to record that under.
     Declined(Reason),
+    /// It names an account of a customer that is not the pool.
+    NotThePool,
     /// The firm does not take that from that partner.
     OutsideTerms(Breach),
     /// Its parts do not add up to its transfer's moves, or no ledger could take it.
@@ -216,6 +229,8 @@ impl Placement {
             is_screened: false,
             named: Vec::new(),
             freeze: None,
+            deadline_ms: None,
+            settle_by_ms: None,
         }
     }
 }

@@ -30,7 +30,7 @@ pub enum Subject {
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Budget {
     Balance(Text, AssetId),
-    /// On that day.
+    /// On that day, by a party's [key](crate::Party::key).
     CustomerLimit(Text, AssetId, u64),
     TokenLimit(Text, AssetId, u64),
     Open(Share),
@@ -91,7 +91,8 @@ impl Reserving {
         for (customer, money) in deal.debits().filter(|_| !deal.is_capture()) {
             self.take(Budget::Balance(customer.clone(), money.asset), money.amount);
         }
-        for (customer, money) in deal.spends() {
+        let account = deal.accounts_order().map(|it| (it.payer.key(), it.paid));
+        for (customer, money) in deal.spends().chain(account) {
             self.take(
                 Budget::CustomerLimit(customer.clone(), money.asset, deal.day()),
                 money.amount,

@@ -23,7 +23,7 @@ impl Posting<'_> {
         amount: i128,
     ) -> Entry {
         Entry {
-            customer: customer.clone(),
+            customer: customer.clone().into(),
             ledger: self.ledger,
             place: self.entries.len() as u32,
             close_time_ms: self.now_ms,
@@ -44,9 +44,10 @@ impl Posting<'_> {
         if entry.amount == 0 {
             return None;
         }
-        let before = self.add_to_balance(&entry.customer, entry.asset, entry.amount);
+        let customer = &entry.customer.customer;
+        let before = self.add_to_balance(customer, entry.asset, entry.amount);
         if before >= 0 && before + entry.amount < 0 {
-            self.raise(Trouble::Overdrawn(entry.customer.clone()));
+            self.raise(Trouble::Overdrawn(customer.clone()));
         }
         // The firm's own orders and trades are reported as payments, but their payees are told too.
         let is_payees = matches!(
@@ -54,7 +55,7 @@ impl Posting<'_> {
             EntryKind::TransferReceived | EntryKind::RefundReceived
         );
         if entry.payment.is_none() || is_payees {
-            let (customer, place) = (entry.customer.clone(), entry.place);
+            let (customer, place) = (customer.clone(), entry.place);
             self.events.push(Event::Entry { customer, place });
         }
         entry.review = self.quarantine(&entry);

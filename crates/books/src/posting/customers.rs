@@ -3,6 +3,7 @@
 use trellis_ledger::PublicKey;
 
 use super::{Contradiction, Posting, require};
+use crate::party::Party;
 use crate::records::{Controls, Profile, Setting};
 use crate::rows::{Address, Customer, Event, InForce};
 use crate::values::Text;
@@ -56,11 +57,15 @@ impl Posting<'_> {
         Ok(())
     }
 
-    pub(super) fn erase(&mut self, id: &Text) -> Result<(), Contradiction> {
-        let customer = self.tables.customers.get_mut(id).ok_or(Contradiction)?;
-        customer.profile.details = None;
-        customer.changed = self.ledger;
-        self.posted.erased.push((id.clone(), self.ledger));
+    pub(super) fn erase(&mut self, party: &Party) -> Result<(), Contradiction> {
+        let customers = &mut self.tables.customers;
+        if party.is_account() {
+            require(customers.get(&party.customer).is_some())?;
+        } else {
+            let customer = customers.get_mut(&party.customer).ok_or(Contradiction)?;
+            (customer.profile.details, customer.changed) = (None, self.ledger);
+        }
+        self.posted.erased.push((party.key().clone(), self.ledger));
         Ok(())
     }
 

@@ -10,14 +10,15 @@ use trellis_ledger::accounts::{Outcome, Step};
 use trellis_ledger::{AssetId, Domain, Hash};
 
 use super::{Contradiction, Posting, require};
+use crate::party::Party;
 use crate::reader::Appended;
 use crate::records::{
     Answer, Attempt, Cancellation, Credit, Deal, Destination, Order, Progress, Purpose, Reason,
     Received, Refusal, Route, Source, Status, Trade,
 };
 use crate::rows::{
-    Answered, Claimed, Counterparty, Entry, EntryKind, Event, IntentState, OpenDeal, Refused,
-    Spent, Stage, TokenSpending, Transfer,
+    AccountSpending, Answered, Claimed, Counterparty, Entry, EntryKind, Event, IntentState,
+    OpenDeal, Refused, Spent, Stage, TokenSpending, Transfer,
 };
 use crate::values::{Id, Money, Text};
 
@@ -68,7 +69,7 @@ impl Posting<'_> {
         require(refusal.reason == Reason::InsufficientFunds)?;
         match self
             .tables
-            .balance(customer, money.asset)
+            .balance(&customer.customer, money.asset)
             .lacks(money.amount.into())
         {
             true => self.refuse(refusal),
@@ -109,7 +110,7 @@ impl Posting<'_> {
         // A day ahead of the ledger's would wipe out what has been counted toward today's limits.
         require(deal.decided_ms <= self.now_ms && self.is_new(deal, transfer))?;
         self.check_intent(deal)?;
-        // The ledger lapses a transfer that is too late for its intent, and this does the same within the firm.
+        // The ledger lapses a transfer that is too late, and this does the same within the firm.
         if let Some(expires_ms) = deal.deadline_ms
             && transfer.is_none()
             && expires_ms < self.now_ms
@@ -256,6 +257,9 @@ impl Posting<'_> {
         for (customer, money) in deal.debits() {
             self.balance(customer, money.asset).held += i128::from(sign) * i128::from(money.amount);
         }
+        if let Some(order) = deal.accounts_order() {
+            self.account_spending(order).held += i128::from(sign) * i128::from(order.paid.amount);
+        }
         for (share, amount) in deal.shares() {
             let open = self.head.open.entry(share.clone()).or_default();
             *open += i128::from(sign) * i128::from(amount);
@@ -271,10 +275,24 @@ impl Posting<'_> {
             let spent = &mut self.balance(customer, money.asset).spent;
             spent.add(deal.day(), sign * i128::from(money.amount));
         }
+        if let Some(order) = deal.accounts_order() {
+            let spent = &mut self.account_spending(order).spent;
+            spent.add(deal.day(), sign * i128::from(order.paid.amount));
+        }
         if let Some(Order { key, paid, .. }) = deal.spending_order() {
             let spent = self.token_spent(&key.token, paid.asset);
             spent.add(deal.day(), sign * i128::from(paid.amount));
         }
+    }
+
+    fn account_spending(&mut self, Order { payer, paid, .. }: &Order) -> &mut AccountSpending {
+        let new = || AccountSpending {
+            account: payer.clone(),
+            asset: paid.asset,
+            spent: Spent::default(),
+            held: 0,
+        };
+        (self.tables.account_spending).get_or_put(&(payer.clone(), paid.asset), new)
     }
 
     pub(super) fn token_spent(&mut self, token: &Text, asset: AssetId) -> &mut Spent {
@@ -361,7 +379,7 @@ impl Posting<'_> {
             {
                 return;
             }
-            Destination::Customer(payee) => (sent, Counterparty::Customer(payee.clone())),
+            Destination::Customer(payee) => (sent, Counterparty::Customer(payee.customer.clone())),
             Destination::Address(owner) | Destination::Freeze { owner, .. } => {
                 (EntryKind::Payment, Counterparty::Address(*owner))
             }
@@ -385,7 +403,7 @@ impl Posting<'_> {
         if let Destination::Customer(payee) = &order.to {
             self.enter(Entry {
                 payment: Some(order.key.id),
-                counterparty: Some(Counterparty::Customer(order.payer.clone())),
+                counterparty: Some(Counterparty::Customer(order.payer.customer.clone())),
                 reference: order.reference.clone(),
                 ..self.leg(received, payee, order.received, 1)
             });
@@ -397,7 +415,12 @@ impl Posting<'_> {
             self.enter(Entry {
                 payment: Some(id),
                 counterparty: Some(Counterparty::Firm(trade.firm.clone())),
-                ..self.leg(EntryKind::Exchange, &trade.customer, money, sign)
+                ..self.leg(
+                    EntryKind::Exchange,
+                    &trade.customer.clone().into(),
+                    money,
+                    sign,
+                )
             });
         }
     }
@@ -422,7 +445,11 @@ impl Posting<'_> {
         });
     }
 
-    fn leg(&self, kind: EntryKind, customer: &Text, money: Money, sign: i128) -> Entry {
-        self.entry(kind, customer, money.asset, sign * i128::from(money.amount))
+    fn leg(&self, kind: EntryKind, party: &Party, money: Money, sign: i128) -> Entry {
+        let amount = sign * i128::from(money.amount);
+        Entry {
+            customer: party.clone(),
+            ..self.entry(kind, &party.customer, money.asset, amount)
+        }
     }
 }

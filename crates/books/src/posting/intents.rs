@@ -35,14 +35,16 @@ impl Posting<'_> {
         Ok(())
     }
 
-    /// The deal must fit the intent that it pays, if it pays one.
+    /// The deal must fit the intent that it pays, if it pays one. Only an account gives it another deadline than that one's.
     pub(super) fn check_intent(&mut self, deal: &Deal) -> Result<(), Contradiction> {
         let Some(id) = deal.intent() else {
-            return require(deal.deadline_ms.is_none());
+            return require(deal.deadline_ms.is_none() || deal.has_account());
         };
         let row = self.tables.intents.get(&id).ok_or(Contradiction)?;
         require(row.state == IntentState::Open && row.is_met_by(deal))?;
-        require(deal.deadline_ms == Some(row.expires_ms()))
+        let deadline_ms = deal.deadline_ms.ok_or(Contradiction)?;
+        let is_earlier = deadline_ms < row.expires_ms() && deal.has_account();
+        require(deadline_ms == row.expires_ms() || is_earlier)
     }
 
     pub(super) fn mark_intent(&mut self, deal: &Deal, state: IntentState) {

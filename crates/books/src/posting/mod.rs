@@ -38,7 +38,7 @@ pub struct Posted {
     pub alarms: Vec<Alarm>,
     /// For each day since 1970 and each asset that has entries.
     pub days: BTreeMap<(u64, AssetId), Holdings>,
-    /// Customers whose personal details must be deleted, if they were written before that ledger.
+    /// The [keys](crate::Party::key) of those whose personal details must be deleted, if they were written before that ledger.
     pub erased: Vec<(Text, u64)>,
     /// The account's appends that these ledgers accepted.
     pub appends: Vec<Hash>,

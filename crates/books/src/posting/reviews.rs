@@ -9,8 +9,10 @@ use crate::values::{Money, Text};
 impl Posting<'_> {
     /// Opens the entry's review, if it needs one. The price of a desk's trade was screened with that trade.
     pub(super) fn quarantine(&mut self, entry: &Entry) -> Option<Text> {
-        let amount = u64::try_from(entry.amount).ok()?;
-        let customer = self.tables.customers.get(&entry.customer);
+        // The core has the account's money, and so only the core can lock it.
+        let amount = u64::try_from(entry.amount).ok();
+        let amount = amount.filter(|_| !entry.customer.is_account())?;
+        let customer = self.tables.customers.get(&entry.customer.customer);
         let is_blocked = customer.is_some_and(|it| it.controls.blocked);
         let is_screened = self.tables.rules().is_some_and(|rules| rules.screens)
             && !matches!(entry.kind, EntryKind::Exchange | EntryKind::Suspense);
@@ -111,7 +113,7 @@ impl Posting<'_> {
     fn lock(&mut self, review: &Review, sign: i128) {
         let amount = sign * i128::from(review.locked());
         if amount != 0 {
-            let balance = self.balance(&review.customer, review.money.asset);
+            let balance = self.balance(&review.customer.customer, review.money.asset);
             balance.under_review += amount;
             balance.screening += amount * i128::from(review.state == ReviewState::Screening);
         }

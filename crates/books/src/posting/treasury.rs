@@ -44,7 +44,8 @@ impl Posting<'_> {
         let watched = thresholds.iter().map(|it| (&it.customer, it.below.asset));
         let mut changes = BTreeMap::from_iter(watched.map(|it| (it, 0)));
         for entry in &self.entries {
-            (changes.entry((&entry.customer, entry.asset))).and_modify(|it| *it += entry.amount);
+            (changes.entry((&entry.customer.customer, entry.asset)))
+                .and_modify(|it| *it += entry.amount);
         }
         for threshold @ Threshold { customer, below } in &thresholds {
             let fall = -changes[&(customer, below.asset)];

@@ -21,6 +21,8 @@ pub struct Dealing {
     /// The append that records these two makes them the account's public URLs.
     pub urls: Vec<String>,
     pub card: Option<String>,
+    /// The one customer that has [accounts](crate::Party).
+    pub pool: Option<Text>,
 }
 
 /// Each covers those before it.
@@ -102,8 +104,8 @@ impl Dealing {
     pub fn is_within(&self, other: &Dealing) -> bool {
         self.deal_with <= other.deal_with
             && self.except.is_superset(&other.except)
-            && (&self.terms, &self.partner_terms, &self.urls)
-                == (&other.terms, &other.partner_terms, &other.urls)
+            && (&self.terms, &self.partner_terms, &self.urls, &self.pool)
+                == (&other.terms, &other.partner_terms, &other.urls, &other.pool)
     }
 
     /// `None` if the firm does not take that asset from that partner.

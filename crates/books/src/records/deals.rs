@@ -11,6 +11,7 @@ use trellis_ledger::accounts::{Payee, Terms};
 use trellis_ledger::{AssetId, Domain, Hash, PublicKey};
 
 use super::hashes::shortened;
+use crate::party::Party;
 use crate::values::{DAY_MS, Id, Money, Text, as_digits};
 
 const TRADE_ID: Domain = Domain::new("trellis/books-trade-id");
@@ -20,7 +21,7 @@ pub struct Deal {
     pub route: Route,
     /// The close time of the last ledger that its author had posted. The order counts toward the limits of that day.
     pub decided_ms: u64,
-    /// When the payment request or the hold that it pays expires. In a ledger that closes later, it moves nothing.
+    /// When the payment request or the hold that it pays expires, or an earlier time for an account. In a ledger that closes later, it moves nothing.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub deadline_ms: Option<u64>,
     pub order: Option<Order>,
@@ -56,7 +57,7 @@ pub struct Key {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Order {
     pub key: Key,
-    pub payer: Text,
+    pub payer: Party,
     pub paid: Money,
     pub to: Destination,
     /// What the payee gets.
@@ -87,7 +88,7 @@ pub enum Purpose {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Destination {
-    Customer(Text),
+    Customer(Party),
     Address(PublicKey),
     Remittance {
         firm: Text,
@@ -119,7 +120,7 @@ pub struct Trade {
 /// The part of the payee's firm.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Credit {
-    pub customer: Text,
+    pub customer: Party,
     pub money: Money,
     /// The sender's.
     pub firm: Text,
@@ -188,12 +189,16 @@ impl Key {
 }
 
 impl Order {
-    /// The customer whom it pays within the firm.
-    pub fn payee(&self) -> Option<&Text> {
+    /// Whom it pays within the firm.
+    pub fn payee(&self) -> Option<&Party> {
         match &self.to {
             Destination::Customer(payee) => Some(payee),
             _ => None,
         }
+    }
+
+    pub(crate) fn parties(&self) -> impl Iterator<Item = &Party> {
+        [&self.payer].into_iter().chain(self.payee())
     }
 
     /// A refund cannot be refunded.
@@ -205,6 +210,13 @@ impl Order {
     /// Such an order is not screened, and counts toward no limit.
     pub fn spends_nothing(&self) -> bool {
         self.payee() == Some(&self.payer) || matches!(self.to, Destination::Freeze { .. })
+    }
+}
+
+impl Credit {
+    /// The customer who must have the phone number that named it. A number that the core knows must be no customer's.
+    pub fn holder(&self) -> Option<&Text> {
+        Some(&self.customer.customer).filter(|_| !self.customer.is_account())
     }
 }
 
@@ -229,8 +241,17 @@ impl Deal {
         }
     }
 
+    pub(crate) fn parties(&self) -> impl Iterator<Item = &Party> {
+        let credited = self.credit.iter().map(|it| &it.customer);
+        self.order.iter().flat_map(Order::parties).chain(credited)
+    }
+
+    pub(crate) fn has_account(&self) -> bool {
+        self.parties().any(Party::is_account)
+    }
+
     pub fn debits(&self) -> impl Iterator<Item = Leg<'_>> {
-        let paid = self.order.iter().map(|it| (&it.payer, it.paid));
+        let paid = self.order.iter().map(|it| (&it.payer.customer, it.paid));
         paid.chain(self.trade.iter().map(|it| (&it.customer, it.gives)))
     }
 
@@ -238,20 +259,26 @@ impl Deal {
         self.order.as_ref().filter(|it| !it.spends_nothing())
     }
 
+    /// Its order, if that counts toward an account's daily limit.
+    pub(crate) fn accounts_order(&self) -> Option<&Order> {
+        self.spending_order().filter(|it| it.payer.is_account())
+    }
+
     /// The debits that count toward customers' daily limits.
     pub(crate) fn spends(&self) -> impl Iterator<Item = Leg<'_>> {
-        let paid = self.spending_order().map(|it| (&it.payer, it.paid));
-        paid.into_iter()
+        let own = self.spending_order().filter(|it| !it.payer.is_account());
+        (own.map(|it| (&it.payer.customer, it.paid)).into_iter())
             .chain(self.trade.iter().map(|it| (&it.customer, it.gives)))
     }
 
     pub fn credits(&self) -> impl Iterator<Item = Leg<'_>> {
         let transferred = self.order.iter().filter_map(|order| match &order.to {
-            Destination::Customer(payee) => Some((payee, order.received)),
+            Destination::Customer(payee) => Some((&payee.customer, order.received)),
             _ => None,
         });
         let price = self.trade.iter().map(|it| (&it.customer, it.gets));
-        (transferred.chain(price)).chain(self.credit.iter().map(|it| (&it.customer, it.money)))
+        let credited = self.credit.iter();
+        (transferred.chain(price)).chain(credited.map(|it| (&it.customer.customer, it.money)))
     }
 
     /// What it does to the sum of all customers' balances.
@@ -288,8 +315,8 @@ impl Deal {
             .flatten()
     }
 
-    /// The customer whom it pays, if that is one of this firm's.
-    pub fn payee(&self) -> Option<Leg<'_>> {
+    /// Whom it pays, if that is at this firm.
+    pub fn payee(&self) -> Option<(&Party, Money)> {
         match (&self.credit, &self.order) {
             (Some(credit), _) => Some((&credit.customer, credit.money)),
             (None, Some(order)) => Some((order.payee()?, order.received)),

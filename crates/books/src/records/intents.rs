@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use super::deals::Key;
+use crate::party::Party;
 use crate::values::{Id, Money, Text};
 
 /// A payment request or a hold. Its id is that of its key.
@@ -12,7 +13,7 @@ pub struct Intent {
     pub key: Key,
     /// The customer whose money a hold reserves. Anyone may pay a request, so that has none.
     pub payer: Option<Text>,
-    pub payee: Text,
+    pub payee: Party,
     pub money: Money,
     #[serde(with = "hex")]
     pub reference: Vec<u8>,

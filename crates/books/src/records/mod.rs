@@ -37,7 +37,7 @@ pub use self::reviews::{Referral, Review, ReviewState, Reviewed, Verdict};
 pub use self::settings::{Cursor, DeliveryMark, Grant, Policy, Rules, Setting, SettingName};
 pub use self::treasury::{Threshold, TreasuryKind, TreasuryOrder, TreasuryState};
 use crate::keys::RecordsVersion;
-use crate::values::Text;
+use crate::party::Party;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -46,9 +46,9 @@ pub enum Record {
     Base(Chunk),
     Customer(Profile),
     Controls(Controls),
-    /// Every copy of the books deletes the personal details that it has of this customer.
+    /// Every copy of the books deletes the personal details that it has of this customer or account.
     Erasure {
-        customer: Text,
+        customer: Party,
     },
     Deal(Box<Deal>),
     Cancellation(Cancellation),
@@ -88,27 +88,47 @@ impl Record {
             Record::Shortfall(_) => RecordsVersion::Two,
             Record::Setting(setting) => setting.since(),
             Record::Base(chunk) => {
-                let settings = chunk.items.iter().filter_map(|item| match item {
-                    Carried::Setting(setting) => Some(setting.since()),
-                    _ => None,
-                });
-                settings.max().unwrap_or(RecordsVersion::One)
+                let items = chunk.items.iter().map(Carried::since);
+                items.max().unwrap_or(RecordsVersion::One)
             }
+            Record::Erasure { customer } => two_if(customer.is_account()),
+            Record::Deal(deal) => two_if(deal.has_account()),
+            Record::Cancellation(it) => two_if(it.reason.is_some_and(Reason::is_new)),
+            Record::Refusal(refusal) => two_if(refusal.is_new()),
+            Record::Referral(it) => two_if(it.customer.is_account()),
+            Record::Payout(it) => two_if(it.payer.is_account()),
+            Record::Intent(it) => two_if(it.payee.is_account()),
             // No wildcard, or a new kind would change what old appends mean.
             Record::Customer(_)
             | Record::Controls(_)
-            | Record::Erasure { .. }
-            | Record::Deal(_)
-            | Record::Cancellation(_)
-            | Record::Refusal(_)
-            | Record::Referral(_)
             | Record::Verdict(_)
-            | Record::Payout(_)
             | Record::Steering(_)
-            | Record::Intent(_)
             | Record::Ending(_)
             | Record::Ping
             | Record::Treasury(_) => RecordsVersion::One,
         }
+    }
+}
+
+impl Carried {
+    fn since(&self) -> RecordsVersion {
+        match self {
+            Carried::Setting(setting) => setting.since(),
+            Carried::Answer(_, answer) => two_if(match &**answer {
+                Answer::Refused(refusal) => refusal.is_new(),
+                Answer::Order(order, _) => order.parties().any(Party::is_account),
+                _ => false,
+            }),
+            Carried::Received(it) => two_if(it.credit.customer.is_account()),
+            Carried::Review(it) => two_if(it.customer.is_account()),
+            _ => RecordsVersion::One,
+        }
+    }
+}
+
+fn two_if(is_new: bool) -> RecordsVersion {
+    match is_new {
+        true => RecordsVersion::Two,
+        false => RecordsVersion::One,
     }
 }

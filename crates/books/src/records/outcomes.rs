@@ -5,6 +5,7 @@ use serde::Serialize;
 use trellis_ledger::{Hash, PublicKey};
 
 use super::deals::{Credit, Key, Order, Trade};
+use crate::party::Party;
 use crate::values::{Id, Money, Text};
 
 /// The key has moved no money, and never will.
@@ -22,13 +23,18 @@ pub struct Refusal {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Attempt {
     /// The payer, or the payee who would have made a payment request.
-    pub customer: Text,
+    pub customer: Party,
     pub money: Money,
     #[serde(with = "hex")]
     pub reference: Vec<u8>,
 }
 
 impl Refusal {
+    /// Whether version 1 lacks anything in it.
+    pub(super) fn is_new(&self) -> bool {
+        self.reason.is_new() || self.attempt.iter().any(|it| it.customer.is_account())
+    }
+
     pub fn of(order: &Order, reason: Reason) -> Refusal {
         Refusal {
             key: order.key.clone(),
@@ -43,7 +49,7 @@ impl Refusal {
     }
 }
 
-/// The final errors of the gateway's API, under the same names. [`Record::since`](super::Record) must keep a new one out of version 1.
+/// The final errors of the gateway's API, under the same names. Those after `PayeeChanged` take version 2.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
@@ -74,6 +80,15 @@ pub enum Reason {
     NotAsReviewed,
     RefundedOnlyWhole,
     PayeeChanged,
+    /// The order's deadline has passed.
+    TooLate,
+}
+
+impl Reason {
+    /// Whether version 1 lacks it.
+    pub(super) fn is_new(self) -> bool {
+        self as u8 > Reason::PayeeChanged as u8
+    }
 }
 
 /// What becomes of a transfer's key if the same append's cancellation ends it. It may have settled first, so this record

@@ -9,6 +9,7 @@ use serde::Serialize;
 use trellis_ledger::Hash;
 
 use super::deals::Key;
+use crate::party::Party;
 use crate::values::{Id, Money, Text};
 
 pub const MAX_PAYOUT_ROWS: u32 = 1_000_000;
@@ -19,7 +20,7 @@ const SEPARATOR: char = '·';
 pub struct PayoutOrder {
     /// Its id is the payout's.
     pub key: Key,
-    pub payer: Text,
+    pub payer: Party,
     pub total: Money,
     pub rows: u32,
     pub needs_approval: bool,

@@ -5,6 +5,7 @@ use serde::Serialize;
 use trellis_ledger::Hash;
 
 use super::deals::{Key, Order};
+use crate::party::Party;
 use crate::values::{Id, Money, Text};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -20,7 +21,7 @@ pub enum ReviewState {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Referral {
     pub key: Key,
-    pub customer: Text,
+    pub customer: Party,
     pub money: Money,
     /// The customer whom it would pay within the firm.
     pub payee: Option<Text>,
@@ -43,7 +44,7 @@ pub struct Verdict {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Review {
     pub id: Text,
-    pub customer: Text,
+    pub customer: Party,
     pub money: Money,
     pub of: Reviewed,
     pub state: ReviewState,
@@ -92,7 +93,7 @@ impl Review {
     /// The same request can come to mean other customers, since a phone number can change hands.
     pub(crate) fn is_of(&self, order: &Order) -> bool {
         (&self.customer, self.money) == (&order.payer, order.paid)
-            && matches!(&self.of, Reviewed::Order { payee, .. } if payee.as_ref() == order.payee())
+            && matches!(&self.of, Reviewed::Order { payee, .. } if payee.as_ref() == order.payee().map(|it| &it.customer))
     }
 
     /// How much of its customer's balance it keeps from being spent.

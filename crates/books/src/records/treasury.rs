@@ -100,7 +100,7 @@ impl TreasuryOrder {
         Some(Intent {
             key: (self.key.clone()).filter(|_| self.kind == TreasuryKind::Funding)?,
             payer: None,
-            payee: self.customer.clone(),
+            payee: self.customer.clone().into(),
             money: self.money,
             reference: self.bank_reference.as_str().into(),
             lifetime_ms: FUNDING_LIFETIME_MS,

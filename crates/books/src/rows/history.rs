@@ -7,6 +7,7 @@ use trellis_ledger::{AssetId, Domain, Hash, PublicKey};
 use super::head::Link;
 use super::intents::Intended;
 use super::payouts::Payout;
+use crate::party::Party;
 use crate::records::{Controls, Cursor, Pin, Review, Threshold, TreasuryOrder};
 use crate::values::{Id, Text};
 
@@ -15,7 +16,7 @@ const EVENT: Domain = Domain::new("trellis/books-event");
 /// One change of one customer's balance.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Entry {
-    pub customer: Text,
+    pub customer: Party,
     pub ledger: u64,
     /// Among the firm's entries of that ledger.
     pub place: u32,

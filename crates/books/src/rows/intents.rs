@@ -72,7 +72,7 @@ impl Intended {
         };
         match deal.order.as_ref().filter(|_| deal.is_capture()) {
             Some(order) => {
-                payer.as_ref() == Some(&order.payer)
+                payer.clone().map(Into::into).as_ref() == Some(&order.payer)
                     && (order.paid, got.asset) == (got, money.asset)
                     && got.amount <= money.amount
                     && deal.trade.is_none()

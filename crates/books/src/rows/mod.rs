@@ -16,6 +16,6 @@ pub use self::payouts::{
     PART_ROWS, Payout, PayoutPart, PayoutRow, PayoutStatus, RowCounts, RowStage,
 };
 pub use self::tables::{
-    Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits, InForce,
-    OpenDeal, Phone, Refused, Spent, Taking, TokenSpending, Transfer,
+    AccountSpending, Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits,
+    InForce, OpenDeal, Phone, Refused, Spent, Taking, TokenSpending, Transfer,
 };

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::{AssetId, Hash, PublicKey};
 
 use super::narrow;
+use crate::party::Party;
 use crate::records::{
     Answer, BaseName, Cancellation, Claim, Controls, Deal, Deposit, Profile, Progress, Received,
     Refusal, Review, Setting, SettingName, TreasuryOrder,
@@ -96,6 +97,17 @@ pub struct TokenSpending {
     pub token: Text,
     pub asset: AssetId,
     pub spent: Spent,
+}
+
+/// For the daily limit of an account, whose money is in its pool's [`Balance`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountSpending {
+    pub account: Party,
+    pub asset: AssetId,
+    pub spent: Spent,
+    /// What its open transfers would pay.
+    #[borsh(serialize_with = "narrow::write", deserialize_with = "narrow::read")]
+    pub held: i128,
 }
 
 /// What a partner has sent of an asset, or all partners have.
@@ -253,6 +265,7 @@ keyed! {
     TreasuryOrder: Id = |it| it.id;
     Review: Text = |it| it.id.clone();
     TokenSpending: (Text, AssetId) = |it| (it.token.clone(), it.asset);
+    AccountSpending: (Party, AssetId) = |it| (it.account.clone(), it.asset);
     Taking: (Option<Text>, AssetId) = |it| (it.partner.clone(), it.asset);
     InForce: SettingName = |it| it.setting.name();
     BaseSeen: BaseName = |it| it.base;

@@ -114,7 +114,7 @@ fn keys_frozen_deposits_reviews_and_what_was_spent_today_carry_over() {
         it.net.freeze(address, USD, true),
     ]);
     let (ledger, day) = (it.net.state.tip().sequence, it.net.now_ms() / DAY_MS);
-    let key = order("old", "ann", Destination::Customer(text("bob")), usd(1)).key;
+    let key = order("old", "ann", Destination::Customer(party("bob")), usd(1)).key;
     let refusal = Refusal {
         attempt: None,
         key,
@@ -130,7 +130,7 @@ fn keys_frozen_deposits_reviews_and_what_was_spent_today_carry_over() {
     let review = Review {
         reason: None,
         id: text("in_1"),
-        customer: text("ann"),
+        customer: party("ann"),
         money: usd(4),
         of,
         state: ReviewState::Held,

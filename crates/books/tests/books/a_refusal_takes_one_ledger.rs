@@ -48,7 +48,7 @@ fn unless_the_money_comes_later_in_that_ledger_and_then_the_order_is_decided_aga
 fn a_shortfall_never_replaces_an_answer() {
     let mut it = Scene::new();
     it.record(NORTH, payment("k", "ann", "bob", usd(100)));
-    let paid = order("k", "ann", Destination::Customer(text("bob")), usd(100));
+    let paid = order("k", "ann", Destination::Customer(party("bob")), usd(100));
     let shortfall = Record::Shortfall(Refusal::of(&paid, Reason::InsufficientFunds));
     it.accept(&[it.net.forge(NORTH, Vec::new(), &[shortfall])]);
     assert_eq!(it.is(NORTH, "k"), Is::Confirmed);

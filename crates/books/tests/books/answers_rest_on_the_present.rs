@@ -136,7 +136,7 @@ fn only_what_the_policy_backs_can_change_anything() {
             scopes: [text(scope)].into(),
         })
     };
-    let erasure = it.at(NORTH).changing(Change::Erasure(text("ann")));
+    let erasure = it.at(NORTH).changing(Change::Erasure(party("ann")));
     for (authority, decision) in [
         (token("officer", Some(0), "review"), Decision::Recorded),
         (token("officer", None, "review"), Decision::Recorded),

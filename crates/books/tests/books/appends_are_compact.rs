@@ -112,7 +112,7 @@ fn the_keys_from_a_seed_and_the_bytes_of_each_form_are_pinned() {
         ..order(
             &uuid(1),
             "Ann_1",
-            Destination::Customer(text("böb")),
+            Destination::Customer(text("böb").into()),
             usd(5),
         )
     };

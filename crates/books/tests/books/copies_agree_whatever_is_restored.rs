@@ -347,7 +347,7 @@ impl Run {
             }
             let from_ann = self
                 .confirmed()
-                .filter(|(by, order)| *by == firm && order.payer == text("ann"));
+                .filter(|(by, order)| *by == firm && order.payer == party("ann"));
             assert!(
                 from_ann.map(|(_, order)| order.paid.amount).sum::<u64>() <= LIMIT,
                 "a daily limit was passed"
@@ -381,14 +381,14 @@ impl Run {
                 * i128::from((at, id, money.asset) == (firm, customer, asset));
         };
         for (sender, order) in self.confirmed() {
-            add(sender, order.payer.as_str(), order.paid, -1);
+            add(sender, order.payer.key().as_str(), order.paid, -1);
             if let Some(payee) = order.payee() {
-                add(sender, payee.as_str(), order.received, 1);
+                add(sender, payee.key().as_str(), order.received, 1);
             } else if let Some(firm) = payees_firm(order) {
                 let credit = self.announced.get(&order.reference);
                 add(
                     firm,
-                    credit.map_or("bob", |it| it.customer.as_str()),
+                    credit.map_or("bob", |it| it.customer.key().as_str()),
                     order.received,
                     1,
                 );
@@ -412,7 +412,7 @@ fn allow_held_credits(it: &mut Process) {
         .rows()
         .filter(|it| it.is_open());
     it.requests.extend(held.map(|review| {
-        assert_eq!(review.customer, text("bob"), "nobody else is ever blocked");
+        assert_eq!(review.customer, party("bob"), "nobody else is ever blocked");
         assert!(matches!(review.of, Reviewed::Credit { .. }));
         Request::Verdict(Verdict {
             review: review.id.clone(),

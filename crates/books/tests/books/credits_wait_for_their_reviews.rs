@@ -153,10 +153,10 @@ fn an_order_that_is_held_pays_only_if_it_is_allowed() {
         (Refused, Is::Refused(Reason::RefusedInReview)),
     ] {
         let mut it = Scene::new();
-        let order = order("k", "ann", Destination::Customer(text("bob")), usd(9));
+        let order = order("k", "ann", Destination::Customer(party("bob")), usd(9));
         let referral = Referral {
             key: order.key.clone(),
-            customer: text("ann"),
+            customer: party("ann"),
             money: usd(9),
             payee: Some(text("bob")),
             reason: Some(Hash::default()),

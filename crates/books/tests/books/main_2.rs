@@ -4,6 +4,7 @@ mod a_base_begins_the_books;
 mod a_block_is_owed_until_it_is_posted;
 mod a_frozen_customer_never_pays_under_a_guard;
 mod a_refusal_takes_one_ledger;
+mod accounts_share_only_their_pools_money;
 mod answers_rest_on_the_present;
 mod appends_are_compact;
 mod appends_in_flight_only_make_others_wait;

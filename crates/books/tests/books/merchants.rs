@@ -8,9 +8,9 @@ use crate::network::*;
 /// For `bob`.
 pub fn asking(key: &str, money: Money, lifetime_ms: u64) -> Request {
     let intent = Box::new(Intent {
-        key: order(key, "anyone", Destination::Customer(text("bob")), money).key,
+        key: order(key, "anyone", Destination::Customer(party("bob")), money).key,
         payer: None,
-        payee: text("bob"),
+        payee: party("bob"),
         money,
         reference: Vec::new(),
         lifetime_ms,

@@ -47,6 +47,12 @@ pub fn text(text: &str) -> Text {
     Text::new(text).unwrap()
 }
 
+/// A customer's id, or `POOL/ACCOUNT`.
+pub fn party(key: &str) -> Party {
+    let (customer, account) = Party::split_key(key);
+    Party::new(text(customer), account.map(text))
+}
+
 pub fn usd(amount: u64) -> Money {
     Money { asset: USD, amount }
 }
@@ -481,7 +487,7 @@ pub fn order(key: &str, payer: &str, to: Destination, paid: Money) -> Order {
             },
             token: text("back-end"),
         },
-        payer: text(payer),
+        payer: party(payer),
         paid,
         to,
         received: paid,
@@ -504,7 +510,7 @@ pub fn ordering(order: Order, terms: Option<Terms>) -> Request {
 /// Between two customers of one firm.
 pub fn payment(key: &str, payer: &str, payee: &str, money: Money) -> Request {
     ordering(
-        order(key, payer, Destination::Customer(text(payee)), money),
+        order(key, payer, Destination::Customer(party(payee)), money),
         None,
     )
 }
@@ -513,7 +519,7 @@ pub fn payment(key: &str, payer: &str, payee: &str, money: Money) -> Request {
 pub fn acceptance(transfer: &Transfer, sender: Firm, payee: &str) -> Request {
     let &Move { asset, amount, .. } = transfer.terms.moves.last().unwrap();
     let credit = Credit {
-        customer: text(payee),
+        customer: party(payee),
         money: Money { asset, amount },
         firm: text(sender.0),
         source: Source::Remittance {
@@ -528,6 +534,7 @@ pub fn acceptance(transfer: &Transfer, sender: Firm, payee: &str) -> Request {
         credit: Some(credit),
         is_screened: true,
         phone: None,
+        settle_by_ms: None,
     }
 }
 
@@ -547,6 +554,7 @@ pub fn trading(transfer: &Transfer, sender: Firm, quote: &str) -> Request {
         credit: None,
         is_screened: true,
         phone: None,
+        settle_by_ms: None,
     }
 }
 

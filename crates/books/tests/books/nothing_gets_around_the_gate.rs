@@ -12,7 +12,7 @@ fn placement(key: &str, amount: u64) -> Placement {
     Placement::new(order(
         key,
         "ann",
-        Destination::Customer(text("bob")),
+        Destination::Customer(party("bob")),
         usd(amount),
     ))
 }
@@ -44,7 +44,7 @@ fn held() -> Scene {
     it.set(NORTH, rules());
     let referral = Referral {
         key: placement("k", 11).order.key,
-        customer: text("ann"),
+        customer: party("ann"),
         money: usd(11),
         payee: Some(text("bob")),
         reason: None,
@@ -145,7 +145,7 @@ fn an_approval_serves_only_its_own_request_and_payee() {
         Decision::KeyReused
     );
     let mut redirected = placement("k", 11);
-    redirected.order.to = Destination::Customer(text("cal"));
+    redirected.order.to = Destination::Customer(party("cal"));
     assert_eq!(
         it.outcome(NORTH, placing(redirected)),
         Is::Refused(Reason::NotAsReviewed)
@@ -321,7 +321,7 @@ fn a_number_that_may_have_been_lost_is_not_refused_for_good() {
             ..Placement::new(order(
                 "k",
                 "ann",
-                Destination::Customer(number.clone()),
+                Destination::Customer(number.clone().into()),
                 usd(1),
             ))
         };

@@ -15,7 +15,7 @@ fn only_appends_after_it_have_short_hashes_of_requests() {
     it.record(NORTH, payment("before", "ann", "bob", usd(1)));
     it.accept(&[it.net.upgrading(NORTH)]);
     it.record(NORTH, payment("after", "ann", "bob", usd(1)));
-    let whole = order("any", "ann", Destination::Customer(text("bob")), usd(1))
+    let whole = order("any", "ann", Destination::Customer(party("bob")), usd(1))
         .key
         .request;
     let answers = &mut it.at(NORTH).books.tables.answers;
@@ -60,7 +60,7 @@ fn a_program_without_version_2_stops_at_it() {
 #[test]
 fn a_shortfall_before_it_is_unreadable_as_it_always_was() {
     let mut it = Scene::new();
-    let order = order("k", "ann", Destination::Customer(text("bob")), usd(150));
+    let order = order("k", "ann", Destination::Customer(party("bob")), usd(150));
     let shortfall = Record::Shortfall(Refusal::of(&order, Reason::InsufficientFunds));
     it.accept(&[it.net.forge(NORTH, Vec::new(), &[shortfall])]);
     assert_eq!(it.is(NORTH, "k"), Is::Undecided);
@@ -76,10 +76,10 @@ fn no_key_pays_twice_or_changes_its_answer_whenever_it_comes() {
 #[test]
 fn an_order_that_was_held_before_it_is_known_by_its_shortened_hash() {
     let mut it = Scene::new();
-    let whole = order("k", "ann", Destination::Customer(text("bob")), usd(1));
+    let whole = order("k", "ann", Destination::Customer(party("bob")), usd(1));
     let referral = Referral {
         key: whole.key.clone(),
-        customer: text("ann"),
+        customer: party("ann"),
         money: usd(1),
         payee: Some(text("bob")),
         reason: None,
@@ -108,5 +108,23 @@ fn version_1_takes_no_pin_and_no_terms() {
         let change = Change::Setting(setting);
         let request = it.at(NORTH).changing(change);
         assert_eq!(it.would(NORTH, request), Decision::Malformed);
+    }
+}
+
+#[test]
+fn an_account_or_too_late_before_it_is_unreadable_as_it_always_was() {
+    let refusal = |payer, reason| {
+        let order = order("k", payer, Destination::Customer(party("bob")), usd(1));
+        Record::Refusal(Refusal::of(&order, reason))
+    };
+    let customer = party("ann/1");
+    for record in [
+        refusal("ann/1", Reason::Declined),
+        refusal("ann", Reason::TooLate),
+        Record::Erasure { customer },
+    ] {
+        let mut it = Scene::new();
+        it.accept(&[it.net.forge(NORTH, Vec::new(), &[record])]);
+        assert_eq!(it.troubles(NORTH), [Trouble::Unreadable]);
     }
 }

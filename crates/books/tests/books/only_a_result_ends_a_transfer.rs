@@ -104,7 +104,7 @@ fn one_firm_can_be_the_sender_the_desk_and_the_payee() {
     };
     let credit = Credit {
         request: None,
-        customer: text("bob"),
+        customer: party("bob"),
         money: kes(20),
         firm,
         source,

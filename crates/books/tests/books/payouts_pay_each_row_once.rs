@@ -12,8 +12,14 @@ const PAUSE: PayoutAction = Pause(PauseCause::Requested);
 /// From `ann`, with two rows.
 fn payroll(total: u64) -> PayoutPlacement {
     let order = PayoutOrder {
-        key: order("payroll", "ann", Destination::Customer(text("bob")), usd(1)).key,
-        payer: text("ann"),
+        key: order(
+            "payroll",
+            "ann",
+            Destination::Customer(party("bob")),
+            usd(1),
+        )
+        .key,
+        payer: party("ann"),
         total: usd(total),
         rows: 2,
         needs_approval: false,
@@ -223,7 +229,7 @@ fn rows_are_screened_and_a_block_on_the_payer_uses_up_none() {
     let unscreened = Placement::new(order(
         &key_of(1, 1),
         "ann",
-        Destination::Customer(text("bob")),
+        Destination::Customer(party("bob")),
         usd(1),
     ));
     assert_eq!(

@@ -177,7 +177,7 @@ fn no_two_events_have_one_id_even_if_a_restart_gives_a_ledger_up() {
 fn the_keys_from_a_seed_and_the_bytes_of_an_append_are_pinned() {
     let (keys, tag) = (AccountKeys::from_seed(&[7; 32]), AccountKeys::tag(&[7; 32]));
     let records = [Record::Erasure {
-        customer: text("ann"),
+        customer: party("ann"),
     }];
     let payment = sign_append(
         &keys,

@@ -74,7 +74,7 @@ impl Run {
         let order = order(
             &step.to_string(),
             "ann",
-            Destination::Customer(text("bob")),
+            Destination::Customer(party("bob")),
             money,
         );
         let tables = &mut self.witness.books.tables;
@@ -128,7 +128,7 @@ fn hold(order: &Order) -> Request {
         key: order.key.clone(),
         customer: order.payer.clone(),
         money: order.paid,
-        payee: order.payee().cloned(),
+        payee: order.payee().map(|it| it.customer.clone()),
         reason: Some(Hash::default()),
         details: Hash::default(),
     })

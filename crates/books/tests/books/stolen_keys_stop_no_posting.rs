@@ -20,7 +20,7 @@ fn deal(it: &Scene, route: Route, order: Order) -> Record {
 }
 
 fn to_bob(key: &str, amount: u64) -> Order {
-    order(key, "ann", Destination::Customer(text("bob")), usd(amount))
+    order(key, "ann", Destination::Customer(party("bob")), usd(amount))
 }
 
 #[test]

@@ -338,7 +338,7 @@ impl Client {
     }
 
     pub async fn erase(self, id: &'static str) {
-        let decision = self.change(id, async || Some(Change::Erasure(text(id))));
+        let decision = self.change(id, async || Some(Change::Erasure(party(id))));
         assert_eq!(decision.await, Decision::Done);
         self.count("erased");
     }

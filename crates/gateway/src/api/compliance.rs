@@ -86,7 +86,7 @@ pub async fn audit_changes(
 async fn reviewed_customer(books: &Books, path: &str) -> Option<Text> {
     let (_, rest) = path.split_once("/reviews/")?;
     let review = books.review_row(rest.split('/').next()?).await;
-    Some(review.ok()?.customer)
+    Some(review.ok()?.customer.key().clone())
 }
 
 #[derive(Deserialize, IntoParams)]

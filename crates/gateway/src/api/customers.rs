@@ -1,19 +1,22 @@
 //! Customers.
 
 use axum::Json;
+use trellis_books::Party;
 use utoipa_axum::routes;
 
 use super::extract::{Caller, InPath, InQuery, Page};
-use super::state::{Reply, Routes, Shared, find};
+use super::state::{Api, Reply, Routes, Shared, find};
 use crate::config::Scope;
+use crate::error::ApiError;
 use crate::http::InBody;
-use crate::model::{Customer, CustomerDetails, CustomerPage, check_id, id_or_phone};
+use crate::model::{Customer, CustomerDetails, CustomerPage, account_id, check_id, id_or_phone};
 
 pub fn routes() -> Routes {
     Routes::new()
         .routes(routes!(put_customer, get_customer))
         .routes(routes!(list_customers))
         .routes(routes!(erase_customer))
+        .routes(routes!(erase_account))
 }
 
 /// Create a customer, or change the details that are given
@@ -94,9 +97,38 @@ pub async fn erase_customer(
     InBody(ErasureRequest {}): InBody<ErasureRequest>,
 ) -> Reply<Customer> {
     caller.needs(Scope::Erase)?;
-    let may_cancel = caller.needs(Scope::Pay).or(caller.needs(Scope::Review));
-    api.payouts
-        .erase_payer(&caller.token, &id, may_cancel.is_ok())
-        .await?;
+    check_id(&id)?;
+    erase(&api, &caller, id_or_phone(&id)?.into()).await?;
     Ok(Json(find(&api, &id).await?))
+}
+
+#[derive(serde::Serialize, utoipa::ToSchema)]
+pub struct ErasedAccount {
+    account: String,
+}
+
+/// Erase the personal details of an account in your core
+///
+/// As for a customer. The pool and its other accounts keep theirs. Scope: `erase`.
+#[utoipa::path(post, path = "/v1/accounts/{account}/erasure", tag = "customers", request_body = ErasureRequest,
+    params(("account" = String, Path, description = "Its id")),
+    responses((status = 200, description = "Nothing is left of them", body = ErasedAccount)))]
+pub async fn erase_account(
+    api: Shared,
+    caller: Caller,
+    InPath(account): InPath<String>,
+    InBody(ErasureRequest {}): InBody<ErasureRequest>,
+) -> Reply<ErasedAccount> {
+    caller.needs(Scope::Erase)?;
+    let id = account_id(&account)?;
+    let party = Party::of_account(api.books.pool().await?, id);
+    erase(&api, &caller, party).await?;
+    Ok(Json(ErasedAccount { account }))
+}
+
+async fn erase(api: &Api, caller: &Caller, party: Party) -> Result<(), ApiError> {
+    let may_cancel = caller.needs(Scope::Pay).or(caller.needs(Scope::Review));
+    (api.payouts
+        .erase_payer(&caller.token, &party, may_cancel.is_ok()))
+    .await
 }

@@ -23,6 +23,8 @@ pub fn routes() -> Routes {
 pub struct Asking {
     /// The id or phone number of your customer who asks. Each then gets only a share of your firm's daily look-ups.
     from: Option<String>,
+    /// The account in your core that asks, if `from` is the pool.
+    from_account: Option<String>,
     /// Ask only this partner.
     firm: Option<String>,
 }
@@ -37,12 +39,19 @@ pub async fn find_payees(
     api: Shared,
     caller: Caller,
     InPath(phone): InPath<String>,
-    InQuery(Asking { from, firm }): InQuery<Asking>,
+    InQuery(Asking {
+        from,
+        from_account,
+        firm,
+    }): InQuery<Asking>,
 ) -> Reply<FoundPayees> {
     caller.needs(Scope::Pay)?;
-    let found = api
-        .remittances
-        .find_payees(&phone, firm.as_deref(), from.as_deref());
+    let found = api.remittances.find_payees(
+        &phone,
+        firm.as_deref(),
+        from.as_deref(),
+        from_account.as_deref(),
+    );
     found.await.map(Json)
 }
 

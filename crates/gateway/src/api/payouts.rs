@@ -50,6 +50,8 @@ pub fn routes() -> Routes {
 pub struct PayoutRequest {
     /// The payer's id or phone number.
     from: String,
+    /// The account in your core that pays, if `from` is the pool.
+    from_account: Option<String>,
     /// What the payer pays in.
     #[schema(example = "USD")]
     asset: String,
@@ -75,6 +77,8 @@ struct CsvFile(Vec<u8>);
 pub struct CsvTerms {
     /// With CSV, the payer's id or phone number.
     from: Option<String>,
+    /// With CSV, the account in your core that pays.
+    from_account: Option<String>,
     /// With CSV, what the payer pays in.
     asset: Option<String>,
     /// With CSV, the firm that makes the exchanges, if not the configured one.
@@ -130,6 +134,7 @@ fn format_of(headers: &HeaderMap, uri: &Uri, terms: CsvTerms) -> Result<Format, 
             let (desk, needs_approval) = (terms.desk, terms.needs_approval.unwrap_or(false));
             return Ok(Format::Csv(Box::new(PayoutTerms {
                 from,
+                from_account: terms.from_account,
                 asset,
                 desk,
                 needs_approval,

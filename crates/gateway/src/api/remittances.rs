@@ -27,6 +27,8 @@ pub fn routes() -> Routes {
 pub struct Asker {
     /// The id or phone number of your customer who asks. Each then gets only a share of your firm's allowance at that firm.
     from: Option<String>,
+    /// The account in your core that asks, if `from` is the pool.
+    from_account: Option<String>,
 }
 
 /// Ask another firm who a payee is
@@ -39,10 +41,12 @@ pub async fn look_up_payee(
     api: Shared,
     caller: Caller,
     InPath((firm, payee)): InPath<(String, String)>,
-    InQuery(Asker { from }): InQuery<Asker>,
+    InQuery(Asker { from, from_account }): InQuery<Asker>,
 ) -> Reply<Payee> {
     caller.needs(Scope::Pay)?;
-    let found = api.remittances.look_up(&firm, &payee, from.as_deref());
+    let found = api
+        .remittances
+        .look_up(&firm, &payee, from.as_deref(), from_account.as_deref());
     found.await.map(Json)
 }
 

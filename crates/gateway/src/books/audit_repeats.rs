@@ -6,7 +6,7 @@ use std::collections::HashSet;
 use serde_json::Value;
 use trellis_books::records::Answer;
 use trellis_books::rows::Answered;
-use trellis_books::{Id, Text};
+use trellis_books::{Id, Party, Text};
 
 use super::tables::find;
 use crate::database::{Database, Key, Result};
@@ -59,5 +59,5 @@ fn parties(answered: &Answered) -> impl Iterator<Item = &Text> {
         Answer::Refused(it) => [it.attempt.as_ref().map(|it| &it.customer), None],
         Answer::Intent(_) | Answer::Keyless(..) | Answer::Trade(..) => [None, None],
     };
-    both.into_iter().flatten()
+    both.into_iter().flatten().map(Party::key)
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use trellis_books::records::{self, Profile};
-use trellis_books::{Text, rows};
+use trellis_books::{Party, Text, rows};
 use trellis_client::api::Address;
 use trellis_ledger::Hash;
 
@@ -129,6 +129,19 @@ impl Books {
             ledger,
         } = (self.known_by(&id_or_phone(name)?, |hash| self.details(hash))).await?;
         Ok(row.map(|row| show_customer(&row.profile, contact, ledger)))
+    }
+
+    /// The customer that has the core's accounts.
+    pub async fn pool(&self) -> Reply<Text> {
+        let pool = self.look(|rows| rows.tables.policy()?.dealing.pool.clone());
+        let none = || ErrorCode::BadRequest.because("this firm has no [core], and so no accounts");
+        pool.await?.ok_or_else(none)
+    }
+
+    /// An account has no name here.
+    pub async fn customer_of(&self, party: &Party) -> Reply<Option<Customer>> {
+        let customer = self.customer(party.customer.as_str()).await?;
+        Ok(customer.map(|it| it.acting_for(party)))
     }
 
     /// For a change, which must write again whatever the database has lost.

@@ -24,6 +24,7 @@ read_as!(text: EntryKind);
 #[derive(sqlx::FromRow)]
 pub(super) struct EntryRow {
     customer: String,
+    account: Option<String>,
     #[sqlx(try_from = "Cell")]
     ledger: u64,
     #[sqlx(try_from = "Cell")]
@@ -79,7 +80,8 @@ impl EntryRow {
     pub(super) fn of(entry: &rows::Entry) -> Option<EntryRow> {
         let (counterparty, firm) = other_side(entry);
         Some(EntryRow {
-            customer: entry.customer.to_string(),
+            customer: entry.customer.customer.to_string(),
+            account: entry.customer.account().map(Text::to_string),
             ledger: entry.ledger,
             place: entry.place,
             asset: entry.asset,
@@ -286,6 +288,7 @@ impl Books {
         Entry {
             cursor: row.cursor(),
             customer: row.customer.clone(),
+            account: row.account.clone(),
             kind: row.kind,
             asset: self.assets().code(row.asset),
             amount: self.assets().format(row.asset, row.amount),

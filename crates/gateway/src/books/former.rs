@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use trellis_books::records::{Received, Review, Reviewed, Setting, TreasuryOrder};
 use trellis_books::rows::{
-    Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits, InForce,
-    Intended, IntentState, Payout, PayoutPart, Refused, Taking, TokenSpending, Transfer,
+    AccountSpending, Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits,
+    InForce, Intended, IntentState, Payout, PayoutPart, Refused, Taking, TokenSpending, Transfer,
 };
 use trellis_books::{Table, Tables};
 
@@ -22,7 +22,7 @@ pub const NOT_REBUILDING: &str =
     "NOT EXISTS (SELECT 1 FROM former_rows WHERE source = 'rebuilding')";
 /// It has no ledger, since a payment that the new chain has applied too is not lost.
 const ENTRY_ID: &str = "customer || ' ' || ledger_payment || ' ' || asset || ' ' || amount";
-const ENTRY_FIELDS: &str = "'ledger', ledger, 'customer', customer, 'kind', kind, 'asset', asset, 'amount', CAST(amount AS TEXT),
+const ENTRY_FIELDS: &str = "'ledger', ledger, 'customer', customer || COALESCE('/' || account, ''), 'kind', kind, 'asset', asset, 'amount', CAST(amount AS TEXT),
     'ledger_payment', ledger_payment, 'firm', firm, 'reference', reference";
 
 /// What the books said before they were rebuilt, and say no longer.
@@ -77,7 +77,7 @@ listed! {
         _ => Some(json!({ "ledger": it.changed, "setting": it.setting })),
     };
     // These change only together with one of the above, or with an entry.
-    Address, Balance, BaseSeen, ChunkSeen, Claimed, Deposits, PayoutPart, Received, Refused, Taking, TokenSpending, Transfer = |_| None;
+    AccountSpending, Address, Balance, BaseSeen, ChunkSeen, Claimed, Deposits, PayoutPart, Received, Refused, Taking, TokenSpending, Transfer = |_| None;
 }
 
 /// Copies every row, and each entry that no answer tells of.

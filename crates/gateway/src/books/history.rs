@@ -19,7 +19,8 @@ pub(super) fn other_side(entry: &Entry) -> (Option<String>, Option<&Text>) {
 
 fn add_entry(row: &mut Columns, entry: &Entry) {
     let (counterparty, firm) = other_side(entry);
-    row.text("customer", &entry.customer)
+    row.text("customer", &entry.customer.customer)
+        .optional_text("account", entry.customer.account())
         .integer("ledger", entry.ledger)
         .integer("place", entry.place)
         .integer("close_time_ms", entry.close_time_ms)
@@ -60,7 +61,7 @@ fn prepare_new(posted: &Posted, send: &impl Fn(Write)) {
     let insert = |table, rows| send(Write::Insert(table, rows, String::new()));
     // In the order of their index, whose pages are then still in the processor's cache.
     let mut by_customer = Vec::from_iter(&posted.entries);
-    by_customer.sort_by_key(|it| &it.customer);
+    by_customer.sort_by_key(|it| &it.customer.customer);
     for part in by_customer.chunks(ROWS_IN_A_STATEMENT) {
         let mut entries = Columns::default();
         part.iter().for_each(|it| add_entry(entries.row(), it));

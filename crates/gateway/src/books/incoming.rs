@@ -152,6 +152,7 @@ impl Books {
                         .get(&reference)?
                         .credit
                         .customer
+                        .customer
                         .clone(),
                     None,
                 ));
@@ -163,7 +164,7 @@ impl Books {
                 return None;
             };
             Some((
-                paid.payee()?.clone(),
+                paid.payee()?.customer.clone(),
                 Some((ledger, progress.ledger_payment)),
             ))
         });
@@ -340,7 +341,7 @@ fn refundable(
         Incoming::Order(id) => {
             let left = tables.left_of(Claim::RefundReceived(id));
             let order = tables.confirmed_order(id)?;
-            order.payee().filter(|it| it.as_str() == payee)?;
+            order.payee().filter(|it| it.customer.as_str() == payee)?;
             let (request, hold) = match order.purpose {
                 Some(Purpose::Request(id)) => (Some(id), None),
                 Some(Purpose::Capture(id)) => (None, Some(id)),

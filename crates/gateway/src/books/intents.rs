@@ -120,7 +120,7 @@ impl Stored for Intended {
         };
         row.text("kind", kind.prefix())
             .optional_text("payer", intent.payer.as_ref())
-            .text("payee", &intent.payee)
+            .text("payee", &intent.payee.customer)
             .optional_text("reference", reference_column(&intent.reference))
             .text("status", status)
             .integer("created_ms", self.created_ms)
@@ -187,8 +187,9 @@ impl Books {
 
     /// For whoever has the request's QR code.
     pub async fn scan(&self, id: Id) -> Reply<ScannedRequest> {
-        let request = self.show_request(&self.intent(IntentKind::Request, id).await?);
-        let payee = self.customer(&request.to).await?;
+        let row = self.intent(IntentKind::Request, id).await?;
+        let (request, payee) = (self.show_request(&row), &row.intent.payee);
+        let payee = self.customer_of(payee).await?;
         let is_open = request.status == RequestToPayStatus::Open;
         Ok(ScannedRequest {
             firm: self.firm().into(),
@@ -287,7 +288,8 @@ impl Books {
             idempotency_key: intent.key.text.to_string(),
             qr: qr.to_string(),
             status: statuses(row).0,
-            to: intent.payee.to_string(),
+            to: intent.payee.customer.to_string(),
+            account: intent.payee.account().map(Text::to_string),
             amount: assets.format(intent.money.asset, intent.money.amount),
             asset: assets.code(intent.money.asset),
             reference: reference_text(&intent.reference),
@@ -308,7 +310,7 @@ impl Books {
                 .as_ref()
                 .map(Text::to_string)
                 .unwrap_or_default(),
-            to: intent.payee.to_string(),
+            to: intent.payee.customer.to_string(),
             amount: assets.format(intent.money.asset, intent.money.amount),
             asset: assets.code(intent.money.asset),
             reference: reference_text(&intent.reference),

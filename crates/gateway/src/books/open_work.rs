@@ -59,7 +59,7 @@ impl Books {
                 details: None,
                 attempt: None,
             },
-            payer: order.customer.clone(),
+            payer: order.customer.clone().into(),
         })
     }
 
@@ -73,7 +73,7 @@ impl Books {
         let refusal = Refusal {
             key: key.clone(),
             reason: Reason::Declined,
-            details: Some(self.keep_details(&payer, why.into()).await?),
+            details: Some(self.keep_details(payer.key(), why.into()).await?),
             attempt: Some(Attempt {
                 customer: payer.clone(),
                 money: review.money,

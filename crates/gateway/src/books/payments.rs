@@ -2,7 +2,7 @@
 
 use trellis_books::records::{Answer, Destination, Order, Progress, Purpose, Status};
 use trellis_books::rows::Answered;
-use trellis_books::{Id, Money, Text};
+use trellis_books::{Id, Money, Party, Text};
 use trellis_ledger::AssetId;
 
 use super::Books;
@@ -13,7 +13,7 @@ use crate::money::Assets;
 /// The payee, if the record has it in the clear.
 pub fn payee_in(to: &Destination) -> Option<String> {
     match to {
-        Destination::Customer(id) => Some(id.to_string()),
+        Destination::Customer(payee) => Some(payee.customer.to_string()),
         Destination::Address(owner) | Destination::Freeze { owner, .. } => Some(owner.address()),
         Destination::Remittance { .. } | Destination::Refund { .. } => None,
     }
@@ -135,10 +135,12 @@ fn show_order(
         details: told.details,
         ivms101: told.ivms101,
         details_lost,
+        account: order.payer.account().map(Text::to_string),
+        to_account: (order.payee().and_then(Party::account)).map(Text::to_string),
         ..outline(
             assets,
             order.key.id,
-            &order.payer,
+            &order.payer.customer,
             [order.paid, order.received],
             progress,
         )
@@ -175,7 +177,9 @@ fn outline(
         kind: PaymentKind::Payment,
         status,
         from: payer.to_string(),
+        account: None,
         to: String::new(),
+        to_account: None,
         firm: None,
         amount: assets.format(paid.asset, paid.amount),
         asset: assets.code(paid.asset),

@@ -3,9 +3,9 @@
 use std::collections::{HashMap, HashSet};
 
 use serde_json::json;
-use trellis_books::Id;
 use trellis_books::records::Answer;
 use trellis_books::rows::{Answered, Payout, PayoutPart, PayoutStatus};
+use trellis_books::{Id, Party, Text};
 
 use super::Books;
 use super::former::NOT_REBUILDING;
@@ -26,7 +26,8 @@ impl Stored for Payout {
     const CHANGING: &[&str] = &["status", "is_busy"];
 
     fn columns(&self, row: &mut Columns) {
-        row.text("customer", &self.order.payer)
+        row.text("customer", &self.order.payer.customer)
+            .optional_text("account", self.order.payer.account())
             .integer("created_ms", self.created_ms)
             .text("status", name_of(model::PayoutStatus::from(self.status())))
             .integer(
@@ -60,7 +61,8 @@ impl Books {
             idempotency_key: order.key.text.to_string(),
             status: payout.status().into(),
             version: payout.version,
-            from: order.payer.to_string(),
+            from: order.payer.customer.to_string(),
+            account: order.payer.account().map(ToString::to_string),
             amount: assets.format(order.total.asset, order.total.amount),
             paid_amount: assets.format(order.total.asset, payout.paid),
             asset: assets.code(order.total.asset),
@@ -99,6 +101,24 @@ impl Books {
             ..self.show_payout(it)
         };
         Ok(payouts.iter().map(show).collect())
+    }
+
+    /// The id of any that the party has with that status. Those of a pool's accounts are not the pool's.
+    pub async fn first_payout(
+        &self,
+        payer: &Party,
+        status: model::PayoutStatus,
+    ) -> Result<Option<String>> {
+        let sql = "SELECT id FROM posted_payouts WHERE customer = $1 AND COALESCE(account, '') = $2 AND status = $3 LIMIT 1";
+        let (account, status) = (payer.account().map_or("", Text::as_str), name_of(status));
+        let params = [payer.customer.as_str(), account, &status].map(Into::into);
+        let found = self
+            .database
+            .read()
+            .await?
+            .first(sql, params.into())
+            .await?;
+        Ok(found.map(|(id,): (String,)| format!("po_{id}")))
     }
 
     pub async fn payouts(

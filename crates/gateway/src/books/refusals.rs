@@ -52,7 +52,8 @@ impl Stored for Refused {
             true => MARK_CODE.into(),
             false => name_of(ApiError::from(self.refusal.reason).code),
         };
-        row.optional_text("customer", attempt.map(|it| &it.customer))
+        row.optional_text("customer", attempt.map(|it| &it.customer.customer))
+            .optional_text("account", attempt.and_then(|it| it.customer.account()))
             .optional_text("reference", reference)
             .text("code", code)
             .integer("refused_ms", self.refused_ms.unwrap_or(0));
@@ -91,7 +92,8 @@ impl Books {
                 idempotency_key: refused_ms.map(|_| refusal.key.text.to_string()),
                 code: error.code,
                 message: message.unwrap_or(error.message),
-                customer: attempt.map(|it| it.customer.to_string()),
+                customer: attempt.map(|it| it.customer.customer.to_string()),
+                account: attempt.and_then(|it| Some(it.customer.account()?.to_string())),
                 amount: attempt.map(|it| self.assets().format(it.money.asset, it.money.amount)),
                 asset: attempt.map(|it| self.assets().code(it.money.asset)),
                 reference: attempt.and_then(|it| reference_text(&it.reference)),

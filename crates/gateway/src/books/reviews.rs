@@ -7,7 +7,7 @@
 
 use serde_json::json;
 use trellis_books::records::{self, Reviewed};
-use trellis_books::{Money, Text};
+use trellis_books::{Money, Party, Text};
 use trellis_ledger::Hash;
 
 use super::Books;
@@ -99,7 +99,7 @@ impl Books {
             match row.of {
                 Reviewed::Order { details, .. } => hashes.push(details),
                 Reviewed::Credit { ledger, place, .. } => {
-                    places.push((row.customer.clone(), ledger, place))
+                    places.push((row.customer.customer.clone(), ledger, place))
                 }
             }
         }
@@ -131,7 +131,7 @@ impl Books {
     /// Without the request, its `subject` is null.
     pub fn propose_order(
         &self,
-        payer: &Text,
+        payer: &Party,
         money: Money,
         payee: Option<&Text>,
         held: Option<HeldRequest>,
@@ -142,7 +142,7 @@ impl Books {
         Proposal {
             direction: Direction::Out,
             kind: kind.unwrap_or_else(|| "unknown".into()),
-            customer: payer.to_string(),
+            customer: payer.customer.to_string(),
             amount: self.assets().format(money.asset, money.amount),
             asset: self.assets().code(money.asset),
             counterparty: payee.map(Text::to_string).or(field("to")),

@@ -210,6 +210,7 @@ impl Sought {
             Answer::Order(order, progress) => {
                 let is_payee = match &order.to {
                     Destination::Customer(payee) => {
+                        let payee = &payee.customer;
                         is(payee.as_str()) || self.holders.iter().any(|it| it == payee.as_str())
                     }
                     Destination::Remittance { firm } if firm.as_str() == own_firm => order

@@ -114,7 +114,7 @@ impl Stage {
         let review = Review {
             reason: None,
             id,
-            customer: text("ann"),
+            customer: text("ann").into(),
             money: usd(1),
             of,
             state,
@@ -263,18 +263,18 @@ async fn every_table_is_as_in_memory_also_when_rebuilt(mut it: Stage) {
     it.accept(&[initiation, authorization]).await;
 
     it.change(Change::Setting(policy(Rules::default()))).await;
-    let key = |name| order(name, "ann", Destination::Customer(text(odd)), usd(1)).key;
+    let key = |name| order(name, "ann", Destination::Customer(text(odd).into()), usd(1)).key;
     let intent = Intent {
         key: key("request"),
         payer: None,
-        payee: text("ann"),
+        payee: text("ann").into(),
         money: usd(1),
         reference: Vec::new(),
         lifetime_ms: 1_000,
     };
     let payroll = PayoutOrder {
         key: key("payroll"),
-        payer: text("ann"),
+        payer: text("ann").into(),
         total: usd(2),
         rows: 2,
         needs_approval: false,
@@ -325,7 +325,7 @@ async fn every_table_is_as_in_memory_also_when_rebuilt(mut it: Stage) {
     let minted = ["one", "two"].map(|key| {
         let order = Order {
             received: usd(u64::MAX),
-            ..order(key, "ann", Destination::Customer(text(odd)), usd(1))
+            ..order(key, "ann", Destination::Customer(text(odd).into()), usd(1))
         };
         let route = Route::WithinFirm;
         Record::Deal(Box::new(Deal {
@@ -390,7 +390,7 @@ async fn an_erasure_also_erases_from_a_restored_backup_and_spares_later_details(
         it.books.details(anns).await.unwrap(),
         Kept::Present("Ann Okoye".into())
     );
-    it.change(Change::Erasure(text("ann"))).await;
+    it.change(Change::Erasure(text("ann").into())).await;
     assert!(it.books.details(anns).await.unwrap().is_erased());
 
     let later = keep(&it, "ann", "Ann Lee").await;
@@ -550,7 +550,7 @@ async fn an_erasure_covers_details_from_ledgers_that_were_given_up(mut it: Stage
     it.books = open(&it.net, &it.location, NORTH).await.unwrap();
     catch_up(&it.books, &it.net).await;
     it.books.end_rebuild().await.unwrap();
-    it.change(Change::Erasure(text("ann"))).await;
+    it.change(Change::Erasure(text("ann").into())).await;
     assert!(it.books.details(kept).await.unwrap().is_erased());
 }
 
@@ -740,7 +740,7 @@ async fn a_reader_of_phone_numbers_learns_of_unsaved_customers_and_of_lost_detai
 /// Bug 1333.
 async fn an_erasure_that_a_rebuild_posts_covers_details_of_the_lost_ledgers(mut it: Stage) {
     let (ann, kept) = (text("ann"), it.net.state.tip().sequence);
-    it.change(Change::Erasure(ann.clone())).await;
+    it.change(Change::Erasure(ann.clone().into())).await;
     let lost = it
         .books
         .keep_of_both(&ann, None, Hash::default(), "Ann".into(), 1_000, None);

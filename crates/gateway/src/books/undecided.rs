@@ -33,7 +33,7 @@ impl Books {
             (session.query(sql, vec![]).await?, Vec::new());
         for (body,) in bodies {
             let review: records::Review = decode(&body)?;
-            if review.customer.as_str() == customer && review.key().is_some() {
+            if review.customer.customer.as_str() == customer && review.key().is_some() {
                 own.push(review);
             }
         }

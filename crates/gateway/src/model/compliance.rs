@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use super::fields;
 use crate::error::ErrorCode;
-use crate::ivms101::Ivms101;
+use crate::ivms101::{Ivms101, Person};
 
 /// Amounts by their asset's code.
 pub type Amounts = BTreeMap<String, String>;
@@ -211,6 +211,12 @@ pub struct RefundRequest {
     pub desk: Option<String>,
     /// Refuse to pay if the sender would get less.
     pub min_received: Option<String>,
+    /// Needed if an account was paid, and only then. No ledger that closes later pays it, and from then on it gets `too_late`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deadline_ms: Option<u64>,
+    /// Who returns a remittance, for the sender's firm. By default, the customer's name and a pseudonym. An account has no name here.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub originator: Option<Person>,
 }
 
 impl RefundRequest {

@@ -18,6 +18,9 @@ const DAY_S: u64 = 86_400;
 pub struct NewRequestToPay {
     /// The id or phone number of the customer who is to be paid.
     pub to: String,
+    /// The account in your core that is to be paid, if `to` is the pool.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub to_account: Option<String>,
     /// What that customer must get, exactly.
     #[schema(example = "12.50")]
     pub amount: String,
@@ -50,6 +53,9 @@ pub struct RequestToPay {
     pub status: RequestToPayStatus,
     /// The id of the customer who is to be paid.
     pub to: String,
+    /// The account, if `to` is the pool.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub account: Option<String>,
     pub amount: String,
     pub asset: String,
     pub reference: Option<String>,
@@ -94,6 +100,12 @@ pub struct ScannedRequest {
 pub struct QrPayment {
     /// A customer's id or phone number.
     pub from: String,
+    /// The account in your core that pays, if `from` is the pool.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub from_account: Option<String>,
+    /// Needed for an account, and only then. No ledger that closes later pays it, and from then on it gets `too_late`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deadline_ms: Option<u64>,
     /// The text of the payment request's QR code.
     pub qr: String,
     /// What the customer has agreed to pay: the request's amount, or else the quote's.
@@ -199,6 +211,9 @@ pub struct RefusedKey {
     pub asset: Option<String>,
     pub reference: Option<String>,
     pub refused_ms: Option<u64>,
+    /// The account, if `customer` is the pool.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub account: Option<String>,
 }
 
 fn seconds<const SECONDS: u64>() -> u64 {

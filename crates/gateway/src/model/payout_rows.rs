@@ -10,6 +10,8 @@ use crate::ivms101::Person;
 #[serde(deny_unknown_fields)]
 pub struct PayoutTerms {
     pub from: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub from_account: Option<String>,
     pub asset: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub desk: Option<String>,

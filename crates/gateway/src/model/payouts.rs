@@ -41,6 +41,9 @@ pub struct Payout {
     pub version: u32,
     /// The id of the customer who pays.
     pub from: String,
+    /// The account that pays, if `from` is the pool.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub account: Option<String>,
     /// The total of all rows.
     pub amount: String,
     pub paid_amount: String,

@@ -70,8 +70,9 @@ impl Orders {
                 .await?
             {
                 Decision::Done if may_rename => {
-                    let pays_it =
-                        |deal: &records::Deal| deal.credit.iter().any(|it| it.customer == id);
+                    let pays_it = |deal: &records::Deal| {
+                        deal.credit.iter().any(|it| it.holder() == Some(&id))
+                    };
                     return self.see_out(pays_it).await.and(Ok(shown));
                 }
                 Decision::Done => return Ok(shown),

@@ -14,7 +14,7 @@ use crate::error::{ErrorCode, Reply};
 use crate::intake::grounds;
 use crate::model::{
     CaptureRequest, Hold, IntentKind, NewHold, NewRequestToPay, Payment, PaymentKind, QrPayment,
-    RequestToPay, id_or_phone, lifetime_ms,
+    RequestToPay, id_or_phone, lifetime_ms, party_of,
 };
 
 impl Orders {
@@ -32,7 +32,7 @@ impl Orders {
         let intent = Box::new(Intent {
             key: it.key.clone(),
             payer: None,
-            payee,
+            payee: party_of(payee, request.to_account.as_deref())?,
             money: self.read_money(&request.amount, &request.asset).await?,
             reference: read_reference(&request.reference)?,
             lifetime_ms: lifetime_ms(request.expires_in_s)?,
@@ -61,7 +61,7 @@ impl Orders {
         } = self.resolve(names).await?;
         let mut placement = Placement {
             named: phones,
-            ..it.placement(payer, money, Destination::Customer(payee))
+            ..it.placement(payer, money, Destination::Customer(payee.into()))
         };
         placement.order.reference = read_reference(&request.reference)?;
         let request = |placement| Request::Hold {
@@ -104,6 +104,7 @@ impl Orders {
         id: Id,
         request: &QrPayment,
     ) -> Reply<Payment> {
+        it.pay_from(request.from_account.as_deref(), request.deadline_ms)?;
         let money = self.read_money(&request.amount, &request.asset).await?;
         let Named {
             ids: [payer],

@@ -83,6 +83,7 @@ pub fn unrecorded(decision: Decision) -> ApiError {
         ),
         Decision::PhoneTaken => ErrorCode::PhoneTaken.because("another customer has that phone number; take it from that one first"),
         Decision::PhoneInDoubt => ApiError::phone_in_doubt(),
+        Decision::NotThePool => ErrorCode::BadRequest.because("only the customer that [core] names as its `pool` has accounts"),
         Decision::Declined(reason) => reason.into(),
         Decision::Malformed => ErrorCode::BadRequest.because("no ledger could take that request"),
         _ => ErrorCode::TryLater.because("another change came between; send the same request again"),

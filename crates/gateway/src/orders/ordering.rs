@@ -8,14 +8,18 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use trellis_books::records::{Attempt, Destination, Key, Order, Reason, Referral, Refusal, Review};
 use trellis_books::rows::Answered;
-use trellis_books::{Authority, Credential, Decision, Grounds, Money, Placement, Request, Text};
+use trellis_books::{
+    Authority, Credential, Decision, Grounds, Money, Party, Placement, Request, Text,
+};
 use trellis_ledger::Hash;
 
 use super::{Orders, PATIENCE, unrecorded};
 use crate::books::show_customer;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::intake::{Outcome, SentTransfer, grounds, undecided};
-use crate::model::{Customer, HeldRequest, PaymentKind, Verdict, id_or_phone, is_phone, to_text};
+use crate::model::{
+    Customer, HeldRequest, PaymentKind, Verdict, account_id, id_or_phone, is_phone, to_text,
+};
 
 /// However long screening has taken, the reply waits this long for a ledger.
 const TIME_AFTER_SCREENING: Duration = Duration::from_secs(3);
@@ -34,6 +38,9 @@ pub struct Ordering {
     pub(super) asked: HeldRequest,
     /// Once it is known.
     attempt: Option<Attempt>,
+    /// The account that pays, and the last close time at which it may.
+    account: Option<Text>,
+    deadline_ms: Option<u64>,
 }
 
 pub enum Cleared {
@@ -48,14 +55,32 @@ impl Ordering {
         format!("pay_{}", self.key.id)
     }
 
+    /// A core reserves an account's money before it orders, and only a deadline lets it release that while a partner is silent.
+    /// A payout's rows need none, since the payout can be cancelled.
+    pub fn pay_from(&mut self, account: Option<&str>, deadline_ms: Option<u64>) -> Reply<()> {
+        let why = match (account, deadline_ms) {
+            (None, Some(_)) => "only an account's order takes deadline_ms",
+            (Some(_), None) if self.key.payout_row().is_none() => {
+                "an account's order or refund needs deadline_ms"
+            }
+            _ => {
+                self.account = account.map(account_id).transpose()?;
+                self.deadline_ms = deadline_ms;
+                return Ok(());
+            }
+        };
+        Err(ErrorCode::BadRequest.because(why))
+    }
+
     /// An order whose payee gets what is paid.
     pub(super) fn placement(&mut self, payer: Text, paid: Money, to: Destination) -> Placement {
+        let payer = Party::new(payer, self.account.clone());
         self.attempt = Some(Attempt {
             customer: payer.clone(),
             money: paid,
             reference: Vec::new(),
         });
-        Placement::new(Order {
+        let order = Order {
             key: self.key.clone(),
             payer,
             paid,
@@ -66,7 +91,11 @@ impl Ordering {
             reference: Vec::new(),
             details: None,
             purpose: None,
-        })
+        };
+        Placement {
+            deadline_ms: self.deadline_ms,
+            ..Placement::new(order)
+        }
     }
 
     pub(super) fn patience(&self) -> Instant {
@@ -108,6 +137,8 @@ impl Orders {
             deadline: Instant::now() + wait,
             asked: HeldRequest { kind, request },
             attempt: None,
+            account: None,
+            deadline_ms: None,
             may_have_waited: true,
         })
     }
@@ -127,7 +158,7 @@ impl Orders {
         } = self.resolve([id_or_phone(from)?]).await?;
         let mut placement = Placement {
             named: phones,
-            ..it.placement(payer.clone(), paid, to)
+            ..it.placement(payer, paid, to)
         };
         let cleared = self
             .sender_if_clear(placement.clone(), it.grounds.clone())
@@ -135,12 +166,13 @@ impl Orders {
         it.may_have_waited = cleared.as_ref().is_none_or(|(_, has_review)| *has_review)
             || it.key.payout_row().is_some();
         if let Some((sender, _)) = cleared {
+            let sender = sender.acting_for(&placement.order.payer);
             return Ok(Cleared::Go(placement.into(), sender));
         }
         if let Some(answered) = self.pass(it, &mut placement, Request::Clear, None).await? {
             return Ok(Cleared::Answered(answered.into()));
         }
-        let sender = self.books.customer(payer.as_str()).await?;
+        let sender = self.books.customer_of(&placement.order.payer).await?;
         Ok(Cleared::Go(
             placement.into(),
             sender.ok_or_else(|| unrecorded(Decision::Overtaken))?,
@@ -159,7 +191,7 @@ impl Orders {
             let is_clear = placement.is_clear(rows, network, &grounds);
             let review = Review::id_of_order(placement.order.key.id);
             let has_review = rows.tables.reviews.get(&review).is_some();
-            let row = rows.tables.customers.get(&placement.order.payer)?;
+            let row = rows.tables.customers.get(&placement.order.payer.customer)?;
             is_clear.then(|| (row.profile.clone(), rows.head.last.sequence, has_review))
         });
         let (profile, ledger, has_review) = found.await.ok()??;
@@ -189,8 +221,9 @@ impl Orders {
         let Some(reason) = error.code.reason().or(is_bound.then_some(Reason::Declined)) else {
             return Err(error);
         };
-        let payer = (it.attempt.as_ref()).map_or_else(Text::suspense, |it| it.customer.clone());
-        let details = Some(self.books.keep_details(&payer, error.message).await?);
+        let payer =
+            (it.attempt.as_ref()).map_or_else(|| Text::suspense().into(), |it| it.customer.clone());
+        let details = Some(self.books.keep_details(payer.key(), error.message).await?);
         let refusal = Refusal {
             key: it.key.clone(),
             reason,
@@ -289,7 +322,7 @@ impl Orders {
         let proposal = (self.books).propose_order(
             &order.payer,
             order.paid,
-            order.payee(),
+            order.payee().map(|it| &it.customer),
             Some(it.asked.clone()),
         );
         let answer = self.question(&it.id(), &proposal).await;
@@ -311,7 +344,7 @@ impl Orders {
             key: it.key.clone(),
             customer: order.payer.clone(),
             money: order.paid,
-            payee: order.payee().cloned(),
+            payee: order.payee().map(|it| it.customer.clone()),
             reason: self.keep_any(&order.payer, reason).await?,
             details: self.keep_of_request(it, &order.payer, &it.asked).await?,
         }))
@@ -334,7 +367,7 @@ impl Orders {
     pub(super) async fn keep_of_request(
         &self,
         it: &Ordering,
-        customer: &Text,
+        party: &Party,
         details: &impl Serialize,
     ) -> Reply<Hash> {
         let salt = self
@@ -342,17 +375,17 @@ impl Orders {
             .keys()
             .tag("salt", &[&it.key.id.0[..], &it.key.request.0].concat());
         self.books
-            .keep_salted(customer, salt, json!(details).to_string())
+            .keep_salted(party.key(), salt, json!(details).to_string())
             .await
     }
 
     pub(super) async fn keep_any(
         &self,
-        customer: &Text,
+        party: &Party,
         text: Option<String>,
     ) -> Reply<Option<Hash>> {
         match text {
-            Some(text) => self.books.keep_details(customer, text).await.map(Some),
+            Some(text) => self.books.keep_details(party.key(), text).await.map(Some),
             None => Ok(None),
         }
     }

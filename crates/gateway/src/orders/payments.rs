@@ -13,11 +13,11 @@ use crate::books::payee_in;
 use crate::error::{ErrorCode, Reply};
 use crate::model::{
     FreezeRequest, Particulars, Payment, PaymentKind, PaymentRequest, id_or_phone, is_address,
-    is_phone,
+    is_phone, party_of,
 };
 
 /// Whom a request names.
-enum Party {
+enum Whom {
     /// By an id or a phone number. An address of a customer's stands for its id, so that money for it stays in the account.
     Customer(Text),
     Outside(PublicKey),
@@ -38,15 +38,19 @@ impl Orders {
         let reference = read_reference(&request.reference)?;
         let paid = self.read_money(&request.amount, &request.asset).await?;
         let mut it = self.begin(token, key, PaymentKind::Payment, request, wait)?;
+        it.pay_from(request.from_account.as_deref(), request.deadline_ms)?;
         let mut placement = match self
             .party(&request.to, PublicKey::from_payees_address)
             .await?
         {
-            Party::Outside(address) if address == self.books.address() => {
+            Whom::Outside(address) if address == self.books.address() => {
                 return Err(ErrorCode::BadRequest
                     .because("that is the address of the firm's own account; name a customer"));
             }
-            Party::Outside(wallet) => {
+            Whom::Outside(_) if request.to_account.is_some() => {
+                return Err(ErrorCode::BadRequest.because("with to_account, `to` must be the pool"));
+            }
+            Whom::Outside(wallet) => {
                 let Named {
                     ids: [payer],
                     phones,
@@ -69,11 +73,12 @@ impl Orders {
                     ..it.placement(payer, paid, Destination::Address(wallet))
                 }
             }
-            Party::Customer(customer) => {
+            Whom::Customer(customer) => {
                 let Named {
                     ids: [payer, payee],
                     phones,
                 } = self.resolve([from, customer]).await?;
+                let payee = party_of(payee, request.to_account.as_deref())?;
                 Placement {
                     named: phones,
                     ..it.placement(payer, paid, Destination::Customer(payee))
@@ -101,24 +106,25 @@ impl Orders {
         &self,
         name: &str,
         read_address: fn(&str) -> Result<PublicKey, E>,
-    ) -> Reply<Party> {
+    ) -> Reply<Whom> {
         if !is_address(name) {
-            return id_or_phone(name).map(Party::Customer);
+            return id_or_phone(name).map(Whom::Customer);
         }
         let address = read_address(name).map_err(|error| ErrorCode::BadRequest.because(error))?;
         let holder = self
             .books
             .look(move |rows| Some(rows.tables.addresses.get(&address)?.customer.clone()));
-        Ok(holder
-            .await?
-            .map_or(Party::Outside(address), Party::Customer))
+        Ok(holder.await?.map_or(Whom::Outside(address), Whom::Customer))
     }
 
     /// `to` is the payee as the request names it.
     async fn make(&self, it: &Ordering, mut placement: Placement, to: &str) -> Reply<Payment> {
         let order = &mut placement.order;
         if let Some(payee) = order.payee()
-            && self.books.has_new_owner(&it.key, payee, to).await?
+            && self
+                .books
+                .has_new_owner(&it.key, &payee.customer, to)
+                .await?
         {
             let refused = self.refuse(it, Reason::NotAsReviewed.into()).await?;
             return self.answer(it, refused).await;
@@ -161,8 +167,8 @@ impl Orders {
         (self.intake.await_the_present(&it.grounds, it.patience())).await?;
         let (mut owners, mut named) = (Vec::new(), Vec::new());
         match self.party(&request.owner, PublicKey::from_address).await? {
-            Party::Outside(address) => owners.push(address),
-            Party::Customer(name) => {
+            Whom::Outside(address) => owners.push(address),
+            Whom::Customer(name) => {
                 let Some(customer) = self.books.customer(name.as_str()).await? else {
                     it.grounds.premises.push(match is_phone(name.as_str()) {
                         true => Premise::Holder {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use trellis_books::records::{Destination, Purpose};
-use trellis_books::{Credential, Id};
+use trellis_books::{Credential, Id, Text};
 
 use super::Orders;
 use crate::error::{ErrorCode, Reply};
@@ -19,7 +19,11 @@ impl Orders {
         of: Id,
         request: &RefundRequest,
     ) -> Reply<Payment> {
-        if request.payee_asset.is_some() || request.desk.is_some() || request.min_received.is_some()
+        if request.originator.is_some() {
+            return Err(ErrorCode::BadRequest.because("a refund within the firm has no originator"));
+        } else if request.payee_asset.is_some()
+            || request.desk.is_some()
+            || request.min_received.is_some()
         {
             return Err(ErrorCode::BadRequest.because(
                 "that payment had no exchange, so its refund takes only an amount and a reason",
@@ -34,13 +38,8 @@ impl Orders {
             let found = self.books.look(move |rows| {
                 let order = rows.tables.confirmed_order(of)?.clone();
                 // A base that an earlier version wrote does not say whom a phone number stood for.
-                let payee = rows
-                    .tables
-                    .customers
-                    .get(order.payee()?)?
-                    .profile
-                    .id
-                    .clone();
+                let payee = order.payee()?.clone();
+                rows.tables.customers.get(&payee.customer)?;
                 order.is_refundable_within_firm().then_some((payee, order))
             });
             let why = "no customer has received that payment from another, or it is a refund";
@@ -51,8 +50,12 @@ impl Orders {
         let subject =
             json!({ "refund_of": format!("pay_{of}"), "to": original.payer, "request": request });
         let mut it = self.begin(token, key, PaymentKind::Refund, &subject, Duration::ZERO)?;
-        let mut placement =
-            it.placement(payee.clone(), money, Destination::Customer(original.payer));
+        it.pay_from(payee.account().map(Text::as_str), request.deadline_ms)?;
+        let mut placement = it.placement(
+            payee.customer.clone(),
+            money,
+            Destination::Customer(original.payer),
+        );
         placement.order.reference = original.reference;
         placement.order.purpose = Some(Purpose::Refund(of));
         if !told.details.is_empty() {

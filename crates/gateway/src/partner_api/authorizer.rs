@@ -114,6 +114,7 @@ impl Authorizer {
             credit,
             is_screened,
             phone,
+            settle_by_ms: welcome.as_ref().and_then(|it| it.settle_by_ms),
         };
         let sent = match path.via == me && offer.quote.is_none() {
             true => {
@@ -213,7 +214,7 @@ impl Authorizer {
         let row = OfferRow::new(
             welcome.as_of,
             offered,
-            &welcome.credit.customer,
+            welcome.credit.customer.key(),
             announcement.salt,
             offer.expires_ms,
         );

@@ -207,9 +207,12 @@ impl Desk {
             kind: PaymentKind::Exchange,
             request: json!({ "firm": trade.firm, "to": trade.firm, "paid_addresses": [path.to.address()] }),
         };
-        let proposal = self
-            .books
-            .propose_order(&trade.customer, trade.gives, None, Some(subject));
+        let proposal = self.books.propose_order(
+            &trade.customer.clone().into(),
+            trade.gives,
+            None,
+            Some(subject),
+        );
         let id = format!("pay_{}", Trade::id(reference));
         match self
             .orders

@@ -50,6 +50,8 @@ pub struct Welcome {
     pub premise: Option<Premise>,
     /// The ledger at which those were read.
     pub as_of: u64,
+    /// Until when the core takes it, if it has been asked.
+    pub settle_by_ms: Option<u64>,
     pub disclosure: Disclosure,
 }
 
@@ -139,7 +141,7 @@ impl Payees {
             )
             .await?;
         let gone = || ErrorCode::UnknownPayee.because("it no longer has that payee");
-        self.books.customer(payee.as_str()).await?.ok_or_else(gone)
+        self.books.customer_of(&payee).await?.ok_or_else(gone)
     }
 
     /// Commits what is left of the `disclosure`, and the details of an `offer`, side by side.
@@ -287,7 +289,7 @@ impl Payees {
         Ok(Welcome {
             as_of: customer.as_of,
             credit: Credit {
-                customer: id_or_phone(&customer.id)?,
+                customer: customer.party()?,
                 money: money.into(),
                 firm: to_text("the firm", firm)?,
                 source,
@@ -297,6 +299,7 @@ impl Payees {
             particulars,
             described: known.filter(|_| announcement.beneficiary.is_none()),
             premise,
+            settle_by_ms: None,
             disclosure: std::mem::take(disclosure),
         })
     }

@@ -62,7 +62,10 @@ impl Issuer {
             attempt: None,
         };
         let asked = (present.intake).ask(
-            Request::Refuse { refusal, payer },
+            Request::Refuse {
+                refusal,
+                payer: payer.into(),
+            },
             present.grounds,
             Instant::now() + PATIENCE,
         );
@@ -81,7 +84,7 @@ impl Issuer {
     }
 
     fn could_be_redeemed(&self, credit: &Credit) -> bool {
-        self.reserve().is_ok_and(|it| *it == credit.customer)
+        self.reserve().is_ok_and(|it| credit.holder() == Some(it))
             && credit.request.is_none()
             && matches!(credit.source, Source::Remittance { .. })
     }

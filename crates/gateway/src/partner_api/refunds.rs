@@ -78,7 +78,7 @@ impl Refunds {
                 );
             }
         }
-        let sender = self.books.customer(payer.as_str()).await?;
+        let sender = self.books.customer_of(&payer).await?;
         let gone = || ErrorCode::UnknownPayee.because("it no longer has that sender");
         Ok((key.id, part.units, sender.ok_or_else(gone)?))
     }

@@ -5,12 +5,16 @@ use trellis_ledger::MAX_REFERENCE_BYTES;
 use super::Payouts;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::ivms101::Person;
-use crate::model::{CustomerDetails, PayoutItem, PayoutTerms, check_id_or_phone, check_text};
+use crate::model::{
+    CustomerDetails, PayoutItem, PayoutTerms, account_id, check_id_or_phone, check_text,
+};
 use crate::typed::phone_number;
 
 impl Payouts {
     pub(super) fn check_terms(&self, terms: &PayoutTerms) -> Reply<()> {
         check_id_or_phone(&terms.from).map_err(in_field("from"))?;
+        let account = terms.from_account.as_deref().map(account_id);
+        account.transpose().map_err(in_field("from_account"))?;
         self.books.assets().id(&terms.asset)?;
         (terms.desk.iter()).try_for_each(|it| check_text("the desk", it))?;
         terms

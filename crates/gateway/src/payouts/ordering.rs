@@ -15,7 +15,7 @@ use super::file::{File, Manifest};
 use super::request::Format;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::intake::grounds;
-use crate::model::{self, id_or_phone, to_text};
+use crate::model::{self, id_or_phone, party_of, to_text};
 use crate::orders::{PATIENCE, unrecorded};
 
 impl Payouts {
@@ -95,6 +95,7 @@ impl Payouts {
                 Err(ErrorCode::UnknownCustomer.because("from: this firm has no such customer")),
             ),
         };
+        let payer = party_of(payer, file.terms.from_account.as_deref())?;
         let total = Money {
             asset: self.books.assets().id(&file.terms.asset)?,
             amount: file.total,
@@ -115,14 +116,14 @@ impl Payouts {
             let reason = error.code.reason().ok_or_else(|| error.clone())?;
             placement.refusal = Some((
                 reason,
-                self.books.keep_details(&payer, error.message).await?,
+                self.books.keep_details(payer.key(), error.message).await?,
             ));
         }
         if self.is_cleared(&placement, grounds).await? {
             let sealed = file.seal(self.books.keys(), key);
             (placement.order.details, placement.is_trial) = (sealed.hash, false);
             self.audit(&placement.order).await?;
-            sealed.keep(&self.books, &payer).await?;
+            sealed.keep(&self.books, payer.key()).await?;
             let began = Instant::now();
             self.is_cleared(&placement, grounds).await?;
             self.windows.note_ledger_time(began.elapsed());
@@ -141,7 +142,7 @@ impl Payouts {
             return Err(error);
         }
         match file.seal(self.books.keys(), &order.key) {
-            sealed if sealed.hash == order.details => sealed.keep(&self.books, &order.payer).await,
+            sealed if sealed.hash == order.details => sealed.keep(&self.books, order.payer.key()).await,
             _ => Err(ErrorCode::AlreadyDecided.because(format!(
                 "a phone number has changed hands since the payout po_{} was ordered, so these rows cannot be put back; send them with the id that each payee of this firm had, and without its name",
                 order.key.id

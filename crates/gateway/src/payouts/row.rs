@@ -24,7 +24,7 @@ impl Sender {
         Sender {
             token: Scope::Pay.held_by(&payout.order.key.token),
             terms: PayoutTerms {
-                from: payout.order.payer.to_string(),
+                from: payout.order.payer.customer.to_string(),
                 ..terms.clone()
             },
         }
@@ -85,10 +85,12 @@ impl Payouts {
     ) -> Reply<Payment> {
         let request = PaymentRequest {
             from: terms.from.clone(),
+            from_account: terms.from_account.clone(),
             to: item.to,
             amount: item.amount,
             asset: terms.asset.clone(),
             reference: item.reference,
+            ..PaymentRequest::default()
         };
         self.orders.pay(token, key, &request, PATIENCE).await
     }
@@ -102,6 +104,7 @@ impl Payouts {
         let details = [("note", item.note), ("reference", item.reference)].into_iter();
         let request = RemittanceRequest {
             from: terms.from.clone(),
+            from_account: terms.from_account.clone(),
             firm: item.firm.unwrap_or_else(|| self.books.firm().into()),
             beneficiary: Person::of_customer(&item.to, item.name.as_deref()),
             to: item.to,

@@ -53,6 +53,11 @@ impl Payouts {
                     payout.version
                 )));
             }
+            Decision::Declined(Reason::Declined) => {
+                return Err(ErrorCode::Declined.because(
+                    "an account's payout cannot be retried, since the core may have released its money; order a new one",
+                ));
+            }
             Decision::Stopped => {
                 return Err(ErrorCode::AlreadyDecided.because("that payout has been cancelled"));
             }

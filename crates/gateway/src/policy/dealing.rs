@@ -15,8 +15,12 @@ use crate::money::Assets;
 
 /// As yet without a card.
 pub fn of(config: &Config, assets: &Assets) -> Result<Dealing, SetupError> {
+    let pool = config.core.as_ref().map(|it| name(&it.pool)).transpose()?;
     let Some(section) = &config.remittances else {
-        return Ok(Dealing::default());
+        return Ok(Dealing {
+            pool,
+            ..Dealing::default()
+        });
     };
     let own = |(firm, terms)| Ok::<_, SetupError>((name(firm)?, read_terms(terms, assets)?));
     Ok(Dealing {
@@ -31,6 +35,7 @@ pub fn of(config: &Config, assets: &Assets) -> Result<Dealing, SetupError> {
         )?,
         urls: section.urls.clone(),
         card: None,
+        pool,
     })
 }
 
@@ -60,12 +65,14 @@ fn read_terms(
 
 /// An older program could not read them, and would take the append for a thief's.
 pub fn check_version(config: &Config, version: RecordsVersion) -> Result<(), SetupError> {
-    if version >= RecordsVersion::Two || config.joining_settings().is_none() {
+    if version >= RecordsVersion::Two
+        || config.joining_settings().is_none() && config.core.is_none()
+    {
         return Ok(());
     }
     Err(SetupError::file(
         &config.path,
-        "`urls`, `deal_with`, `except` and terms need version 2 of the records, and this account has version 1. \
+        "`urls`, `deal_with`, `except`, terms and [core] need version 2 of the records, and this account has version 1. \
          Remove them, run `trellis gateway rotate`, and add them again",
     ))
 }

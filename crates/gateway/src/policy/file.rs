@@ -203,6 +203,7 @@ impl File<'_> {
         ];
         // A file without those keeps the digest that earlier releases recorded.
         parts.extend(config.joining_settings());
+        parts.extend(config.core.as_ref().map(|it| json!({ "pool": it.pool })));
         let terms = json!(parts);
         Id::of(self.keys.tag("policy", terms.to_string().as_bytes()))
     }

@@ -98,7 +98,7 @@ async fn stops_of(books: &Books, names: &BTreeSet<&Text>) -> Reply<Vec<Request>>
             ReviewState::Screening => Some(Request::Verdict(Verdict {
                 details: Some(
                     books
-                        .keep_details(&review.customer, REPLACED.into())
+                        .keep_details(review.customer.key(), REPLACED.into())
                         .await?,
                 ),
                 review: review.id,

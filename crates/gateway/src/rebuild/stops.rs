@@ -10,7 +10,7 @@ use trellis_books::records::{
     TreasuryKind, TreasuryOrder, TreasuryState,
 };
 use trellis_books::rows::{Customer, InForce, Payout, PayoutStatus};
-use trellis_books::{Authority, Change, Request};
+use trellis_books::{Authority, Change, Party, Request, Text};
 
 use super::lost_refusals;
 use crate::SetupError;
@@ -27,6 +27,8 @@ pub async fn decide_again(engine: &Engine) -> Result<(), SetupError> {
     let fork = engine.books.fork().await?;
     let erased = engine.books.erased_after(fork.kept).await?;
     ask_for_each(engine, |rows| erase(rows, fork, &erased)).await?;
+    let accounts = erased.iter().filter_map(|it| erase_account(it));
+    ask_all(engine, Ok(accounts.collect())).await?;
     ask_for_each(engine, |rows| describe(rows, fork)).await?;
     ask_for_each(engine, |rows| restrict(rows, fork)).await?;
     ask_for_each(engine, |rows| set_again(rows, fork)).await?;
@@ -77,10 +79,18 @@ fn erase(
     let Profile { id, details, .. } = former.profile;
     (erased.contains(id.as_str()) && details.is_none() && since <= fork.repeated).then_some(
         Request::Change {
-            change: Change::Erasure(id),
+            change: Change::Erasure(id.into()),
             since,
         },
     )
+}
+
+/// No row says whether an account has new details since, so it loses those too.
+fn erase_account(key: &str) -> Option<Request> {
+    let (pool, account) = Party::split_key(key);
+    let party = Party::of_account(Text::new(pool).ok()?, Text::new(account?).ok()?);
+    let (change, since) = (Change::Erasure(party), 0);
+    Some(Request::Change { change, since })
 }
 
 /// The database has only a customer's last name and phone number, so its profile must name those. A customer whose creation was
@@ -218,7 +228,7 @@ fn end_order((former, present): (TreasuryOrder, Option<TreasuryOrder>)) -> Optio
 #[cfg(test)]
 mod tests {
     use trellis_books::records::Key;
-    use trellis_books::{Id, Money, Text};
+    use trellis_books::{Id, Money};
 
     use super::*;
 

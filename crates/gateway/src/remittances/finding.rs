@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use trellis_books::Decision;
 use trellis_books::records::Reason;
 
 use super::polling::poll;
 use super::{Counterparts, Remittances};
 use crate::error::{ErrorCode, Reply};
-use crate::model::{FoundPayee, FoundPayees, Partner, Unanswered, check_phone};
+use crate::model::{FoundPayee, FoundPayees, Partner, Unanswered, account_id, check_phone};
+use crate::orders::unrecorded;
 use crate::partners::{Match, unavailable};
 use crate::phone_prefix::PhonePrefix;
 
@@ -21,10 +23,11 @@ impl Remittances {
         phone: &str,
         only: Option<&str>,
         from: Option<&str>,
+        account: Option<&str>,
     ) -> Reply<FoundPayees> {
         check_phone(phone)?;
         only.map(|firm| self.counterparts(firm)).transpose()?;
-        let sender = self.id_of_asker(from).await?;
+        let sender = self.id_of_asker(from, account).await?;
         let serves = |firm: &str| {
             let others = self.counterparts.as_ref()?;
             let by_card = || (!others.partners.contacts.may_serve(firm, phone)).then_some(false);
@@ -64,13 +67,26 @@ impl Remittances {
         )
     }
 
-    /// That of the customer, if any, whose share of a partner's allowance a look-up uses.
-    pub(super) async fn id_of_asker(&self, from: Option<&str>) -> Reply<Option<String>> {
-        let Some(name) = from else {
-            return Ok(None);
+    /// The key of the party, if any, whose share of a partner's allowance a look-up uses.
+    pub(super) async fn id_of_asker(
+        &self,
+        from: Option<&str>,
+        account: Option<&str>,
+    ) -> Reply<Option<String>> {
+        let name = match (from, account) {
+            (None, None) => return Ok(None),
+            (from, _) => from.ok_or_else(|| unrecorded(Decision::NotThePool))?,
         };
         let customer = self.books.customer(name).await?;
-        Ok(Some(customer.ok_or(Reason::UnknownCustomer)?.id))
+        let customer = customer.ok_or(Reason::UnknownCustomer)?;
+        let Some(account) = account.map(account_id).transpose()? else {
+            return Ok(Some(customer.id));
+        };
+        // Or else a customer could ask under any number of names.
+        match self.books.pool().await?.as_str() == customer.id {
+            true => Ok(Some(customer.for_account(&account, None).id)),
+            false => Err(unrecorded(Decision::NotThePool)),
+        }
     }
 
     /// In the order of their names.

@@ -166,8 +166,10 @@ impl Remittances {
         plan: &Arc<Plan>,
         patience: Duration,
     ) -> Reply<Option<Answered>> {
-        let (payer, (tell, mut initiated)) =
-            (placement.order.payer.clone(), mpsc::unbounded_channel());
+        let (payer, (tell, mut initiated)) = (
+            placement.order.payer.key().clone(),
+            mpsc::unbounded_channel(),
+        );
         // If an append is given up, the order is decided again, and that is another transfer.
         let offer_each = async {
             while let Some(sent) = initiated.recv().await {

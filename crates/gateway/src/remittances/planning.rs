@@ -123,11 +123,11 @@ impl Remittances {
         plan.is_compact =
             partners.is_up_to_date(firm).await? && partners.is_up_to_date(desk).await?;
         let (order, told) = (&mut placement.order, plan.announcement.particulars(payee));
-        let own_payee = placement.credit.as_ref().map(|it| &it.customer);
+        let own_payee = placement.credit.as_ref().map(|it| it.customer.key());
         plan.details = self
             .books
             .keep_of_both(
-                &order.payer,
+                order.payer.key(),
                 own_payee,
                 plan.announcement.salt,
                 told.encode(),
@@ -165,7 +165,7 @@ impl Remittances {
             None => Person::of_customer(&pseudonym, sender.known_name()?),
             given => given,
         };
-        // A refund cannot be given an originator, and both firms have the record of the remittance that it returns.
+        // Both firms have the record of the remittance that a refund returns.
         if originator.is_none() && !is_refund && sender.name.is_some() {
             return Err(ErrorCode::BadRequest.because("IVMS101 has room for 100 characters of a name, and the sender's is longer; give an originator"));
         }
@@ -324,8 +324,8 @@ impl Remittances {
         payees.record(own, &mut welcome.disclosure, None).await?;
         plan.premises.extend(welcome.premise);
         let kept = self.books.keep_of_both(
-            &welcome.credit.customer,
-            Some(&placement.order.payer),
+            welcome.credit.customer.key(),
+            Some(placement.order.payer.key()),
             Hash(rand::random()),
             welcome.particulars.encode(),
             as_of,
@@ -336,8 +336,9 @@ impl Remittances {
             let phone = id_or_phone(&plan.announcement.payee)?;
             placement
                 .named
-                .push((phone, Some(welcome.credit.customer.clone())));
+                .push((phone, welcome.credit.holder().cloned()));
         }
+        placement.settle_by_ms = welcome.settle_by_ms;
         placement.credit = Some(welcome.credit);
         Ok(welcome.described)
     }

@@ -48,6 +48,8 @@ impl Remittances {
             .begin(token, key, PaymentKind::Remittance, &subject, wait)?;
         let remittance = RemittanceRequest {
             from: request.from,
+            from_account: request.from_account,
+            deadline_ms: request.deadline_ms,
             firm: firm.to_string(),
             to,
             amount: request.amount,

@@ -62,7 +62,10 @@ impl Remittances {
             .begin(token, key, PaymentKind::Refund, &subject, wait)?;
         let whole = || assets.format(credit.money.asset, credit.money.amount);
         let remittance = RemittanceRequest {
-            from: credit.customer.to_string(),
+            from: credit.customer.customer.to_string(),
+            from_account: credit.customer.account().map(ToString::to_string),
+            deadline_ms: request.deadline_ms,
+            originator: request.originator.clone(),
             firm: credit.firm.to_string(),
             to: format!("pay_{senders_id}"),
             amount: request.amount.clone().unwrap_or_else(whole),
@@ -83,10 +86,11 @@ impl Remittances {
     /// It goes on if the back end hangs up, since a transfer that nobody offers or cancels holds its money until it expires.
     pub(super) async fn order(
         self: &Arc<Self>,
-        it: Ordering,
+        mut it: Ordering,
         request: RemittanceRequest,
         to: Destination,
     ) -> Reply<Payment> {
+        it.pay_from(request.from_account.as_deref(), request.deadline_ms)?;
         let remittance = self
             .books
             .with_assets(|assets| check(&request, &to, assets))
@@ -95,10 +99,16 @@ impl Remittances {
         sending.await.expect("no remittance panics")
     }
 
-    pub async fn look_up(&self, firm: &str, payee: &str, from: Option<&str>) -> Reply<Payee> {
+    pub async fn look_up(
+        &self,
+        firm: &str,
+        payee: &str,
+        from: Option<&str>,
+        account: Option<&str>,
+    ) -> Reply<Payee> {
         check_id_or_phone(payee)?;
         self.policy.settled().await?;
-        let sender = self.id_of_asker(from).await?;
+        let sender = self.id_of_asker(from, account).await?;
         let sender = sender.map(|id| self.books.keys().pseudonym(firm, &id));
         let partners = &self.counterparts(firm)?.partners;
         partners.look_up(firm, payee, sender).await

@@ -110,6 +110,8 @@ impl Treasury {
             (None, TreasuryKind::Funding) => {
                 let request = QrPayment {
                     from,
+                    from_account: None,
+                    deadline_ms: None,
                     qr: to,
                     amount,
                     asset,

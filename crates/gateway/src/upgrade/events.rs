@@ -67,6 +67,7 @@ impl Tail<'_> {
         model::Entry {
             cursor: format!("{}-{}-{}", entry.ledger, entry.place, entry.asset),
             customer: entry.customer.clone(),
+            account: None,
             kind: entry.kind,
             asset: self.assets.code(entry.asset),
             amount: self.assets.format(entry.asset, entry.amount),
@@ -97,6 +98,8 @@ impl Tail<'_> {
         let (subject, told) = (subject_of(kind, &row), Told::read(row.particulars.as_ref()));
         let shown = model::Payment {
             details_lost: row.payee.is_empty(),
+            account: None,
+            to_account: None,
             payment_request: None,
             hold: None,
             id: row.id,

@@ -254,7 +254,7 @@ impl<'a> Export<'a> {
                 token: label(None),
             },
             details: is_personal.then(|| self.keep(&payer, told.to_string(), None)),
-            payer,
+            payer: payer.into(),
             paid,
             to,
             received,
@@ -310,7 +310,7 @@ impl<'a> Export<'a> {
         let (customer, told) = (text(&row.customer)?, Told::read(row.particulars.as_ref()));
         let credit = Credit {
             details: Some(self.keep(&customer, json!(told.particulars).to_string(), None)),
-            customer,
+            customer: customer.into(),
             money: row.money.into(),
             firm: text(&row.firm)?,
             source,
@@ -421,7 +421,7 @@ impl<'a> Export<'a> {
 /// A phone number goes in the details, and in no record.
 fn destination(row: &Payment, payee: Option<&String>) -> Result<Destination> {
     if let (PaymentKind::Payment, Some(customer)) = (row.kind, payee) {
-        return Ok(Destination::Customer(text(customer)?));
+        return Ok(Destination::Customer(text(customer)?.into()));
     }
     let (firm, address) = (
         label(row.firm.as_deref()),
@@ -435,6 +435,8 @@ fn destination(row: &Payment, payee: Option<&String>) -> Result<Destination> {
             frozen: kind == PaymentKind::Freeze,
         },
         (.., Some(address)) => Destination::Address(address),
-        _ => Destination::Customer(label(Some(&*row.payee).filter(|it| !it.starts_with('+')))),
+        _ => {
+            Destination::Customer(label(Some(&*row.payee).filter(|it| !it.starts_with('+'))).into())
+        }
     })
 }

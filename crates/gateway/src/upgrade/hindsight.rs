@@ -73,7 +73,7 @@ impl Hindsight {
             .get(&id)
             .filter(|it| it.payer == Some(payer))?;
         let Money { asset, amount } = found.credit.money;
-        if (found.credit.customer.as_str(), asset, amount.into())
+        if (found.credit.customer.key().as_str(), asset, amount.into())
             != (&*entry.customer, entry.asset, entry.amount)
         {
             return None;
@@ -107,7 +107,12 @@ fn payment_of(id: Id, answer: Answer) -> Option<Payment> {
                 payee: payee_in(&order.to).unwrap_or_default(),
                 firm: firm.map(ToString::to_string),
                 refund_of: refund_of.map(ToString::to_string),
-                ..sweep(id, &order.payer, [order.paid, order.received], &progress)?
+                ..sweep(
+                    id,
+                    &order.payer.customer,
+                    [order.paid, order.received],
+                    &progress,
+                )?
             }
         }
         Answer::Keyless(it, progress) => Payment {

@@ -140,7 +140,7 @@ impl Export<'_> {
             reason: (![UNSCREENED, BLOCKED].contains(&&*old.reason))
                 .then(|| self.keep(&customer, old.reason.clone(), None)),
             verdict: old.decided_ms.map(|ms| (verdict, ms)),
-            customer,
+            customer: customer.into(),
         };
         self.items.push(Carried::Review(review.into()));
         Ok(())

@@ -43,7 +43,10 @@ impl Run {
         let (id, sender) = (intent.key.id, *FIRMS.choose(&mut self.rng)?);
         let money = usd(*[2, 3, 3, 3, 3, 4].choose(&mut self.rng)?);
         let within = |payer: &str, purpose| {
-            with_purpose(payment(key, payer, intent.payee.as_str(), money), purpose)
+            with_purpose(
+                payment(key, payer, intent.payee.key().as_str(), money),
+                purpose,
+            )
         };
         Some(match &intent.payer {
             _ if self.rng.random_bool(0.25) => (firm, ending(id, self.rng.random_bool(0.3))),
@@ -54,7 +57,7 @@ impl Run {
                 let source = Source::Remittance { senders_id: id };
                 (
                     sender,
-                    self.announce(sender, sent, intent.payee, source, Some(id)),
+                    self.announce(sender, sent, intent.payee.customer, source, Some(id)),
                 )
             }
         })
@@ -75,7 +78,12 @@ impl Run {
             ..original.received
         };
         if let Some(payee) = original.payee() {
-            let back = payment(key, payee.as_str(), original.payer.as_str(), money);
+            let back = payment(
+                key,
+                payee.key().as_str(),
+                original.payer.key().as_str(),
+                money,
+            );
             return Some((*firm, with_purpose(back, Purpose::Refund(of))));
         }
         let is_payees = |it: &Firm| original.to == Destination::Remittance { firm: text(it.0) };
@@ -98,7 +106,7 @@ impl Run {
             self.announce(
                 sender,
                 Request::Order(back),
-                original.payer.clone(),
+                original.payer.customer.clone(),
                 source,
                 None,
             ),
@@ -119,7 +127,7 @@ impl Run {
             self.announced.len().to_string().into_bytes(),
         );
         let credit = Credit {
-            customer,
+            customer: customer.into(),
             money: it.order.received,
             firm: text(sender.0),
             source,

@@ -1,9 +1,9 @@
 //! The part of an erasure that is saved with its ledger: deleting the customer's details, and noting their hashes as erased.
 
 use serde_json::{Value, json};
-use trellis_books::Text;
 use trellis_books::records::{Review, Reviewed};
 use trellis_books::rows::{Payout, Refused};
+use trellis_books::{Party, Text};
 use trellis_ledger::Hash;
 
 use crate::books::tables::{ROWS_IN_A_STATEMENT, decode};
@@ -55,10 +55,21 @@ pub async fn note_earlier_erasures(session: &mut Session) -> Result<()> {
 
 /// What other customers keep of their remittances with this one.
 async fn other_sides(session: &mut Session, params: Vec<Param>) -> Result<Vec<Value>> {
-    let sql = "SELECT id, customer, ledger, details, (
-            SELECT kind FROM posted_entries AS entry WHERE entry.customer = kept.customer AND entry.ledger >= kept.ledger
-            AND entry.details = kept.id ORDER BY entry.ledger LIMIT 1)
-        FROM personal_details AS kept WHERE other_customer = $1 AND customer <> $1 AND ledger < $2";
+    let kind = |whose: &str| {
+        format!(
+            "(SELECT kind FROM posted_entries AS entry WHERE {whose} AND entry.ledger >= kept.ledger
+            AND entry.details = kept.id ORDER BY entry.ledger LIMIT 1)"
+        )
+    };
+    let slash = format!("{}(kept.customer, '/')", session.either("strpos", "instr"));
+    let sql = &format!(
+        "SELECT id, customer, ledger, details, CASE {slash} WHEN 0 THEN {} ELSE {} END
+        FROM personal_details AS kept WHERE other_customer = $1 AND customer <> $1 AND ledger < $2",
+        kind("entry.customer = kept.customer"),
+        kind(&format!(
+            "entry.account = substr(kept.customer, {slash} + 1)"
+        )),
+    );
     let rest =
         |(id, customer, ledger, details, kind): (String, String, i64, String, Option<String>)| {
             let mut rest: Particulars = serde_json::from_str(&details).ok()?;
@@ -77,26 +88,27 @@ async fn other_sides(session: &mut Session, params: Vec<Param>) -> Result<Vec<Va
 /// Details that a restore has lost are erased too, or a partner or a repeated request would put them back.
 async fn note_absent(session: &mut Session, customers: &[&str]) -> Result<()> {
     let mut hashes = of_reviews(session, customers).await?;
-    for &customer in customers {
+    for &key in customers {
+        let (customer, account) = Party::split_key(key);
+        // With `|| ''`, the database does not go through all of a pool's rows.
+        let whose = match account {
+            Some(_) => "account = $2 AND customer || '' = $1",
+            None => "customer = $1 AND account IS NULL",
+        };
+        let params = || Vec::from_iter([customer].into_iter().chain(account).map(Param::from));
         // The details of a plain payment are its payee's.
         let sql = format!(
             "INSERT INTO {ERASED} (id) SELECT id FROM (
-                SELECT details AS id FROM posted_entries WHERE customer = $1 AND details IS NOT NULL AND kind <> 'payment'
+                SELECT details AS id FROM posted_entries WHERE {whose} AND details IS NOT NULL AND kind <> 'payment'
             ) AS given WHERE {UNLESS_KEPT}"
         );
-        session.execute(&sql, vec![customer.into()]).await?;
-        let sql = "SELECT body FROM posted_payouts WHERE customer = $1";
-        for (body,) in session
-            .query::<(String,)>(sql, vec![customer.into()])
-            .await?
-        {
+        session.execute(&sql, params()).await?;
+        let sql = &format!("SELECT body FROM posted_payouts WHERE {whose}");
+        for (body,) in session.query::<(String,)>(sql, params()).await? {
             hashes.push(decode::<Payout>(&body)?.order.details);
         }
-        let sql = "SELECT body FROM posted_refusals WHERE customer = $1";
-        for (body,) in session
-            .query::<(String,)>(sql, vec![customer.into()])
-            .await?
-        {
+        let sql = &format!("SELECT body FROM posted_refusals WHERE {whose}");
+        for (body,) in session.query::<(String,)>(sql, params()).await? {
             hashes.extend(decode::<Refused>(&body)?.refusal.details);
         }
     }
@@ -121,7 +133,7 @@ async fn of_reviews(session: &mut Session, customers: &[&str]) -> Result<Vec<Has
         for (_, body) in page {
             let review: Review = decode(&body)?;
             if let Reviewed::Order { details, .. } = review.of
-                && customers.contains(&review.customer.as_str())
+                && customers.contains(&review.customer.key().as_str())
             {
                 hashes.push(details);
                 hashes.extend(review.reason);

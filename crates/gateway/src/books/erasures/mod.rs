@@ -190,7 +190,7 @@ impl Books {
                 if (it.done_entry + 1..=it.last_entry).contains(&entry.sequence) {
                     subject.redact(
                         &mut redacted,
-                        review.map(|it| it.customer.as_str()),
+                        review.map(|it| it.customer.key().as_str()),
                         failure,
                     );
                 }

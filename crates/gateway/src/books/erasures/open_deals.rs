@@ -31,7 +31,9 @@ pub async fn follow_deals(
             for (customer, details) in
                 payer.chain(deal.credit.iter().map(|it| (&it.customer, it.details)))
             {
-                let erased_ms = times.get(customer.as_str()).map(|it| it.unsigned_abs());
+                let erased_ms = times
+                    .get(customer.key().as_str())
+                    .map(|it| it.unsigned_abs());
                 hashes.extend(details.filter(|_| erased_ms > Some(deal.decided_ms)));
             }
         }

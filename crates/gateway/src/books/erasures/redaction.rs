@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde_json::Value;
-use trellis_books::Text;
+use trellis_books::{Party, Text};
 
 use super::outcomes::{Failure, PUT_CUSTOMER};
 use super::tenures::Tenures;
@@ -14,7 +14,9 @@ use crate::typed::{has_phone, readings};
 pub use crate::books::audit_repeats::ERASED;
 /// The fields that name one of the firm's customers.
 const PARTIES: [&str; 6] = ["id", "customer", "from", "to", "payee", "owner"];
-/// The fields that describe one.
+/// The fields that name an account of the pool.
+const ACCOUNTS: [&str; 3] = ["account", "from_account", "to_account"];
+/// The fields that describe either.
 const PERSONAL: [&str; 6] = [
     "name",
     "phone",
@@ -31,6 +33,7 @@ const LOCAL_DIGITS: usize = 7;
 
 pub struct Subject {
     firm: String,
+    /// A party's key.
     id: String,
     /// A number is given to a customer before any request names it by that, so going through the log in order finds them all.
     tenures: Tenures,
@@ -113,7 +116,7 @@ impl Subject {
             entry.action = format!("{route}?{}", self.redact_query(query));
         }
         // A client may escape any character.
-        let signs = [&*self.id, "\\u"];
+        let signs = [self.account().unwrap_or(&self.id), "\\u"];
         let is_mentioned = signs
             .iter()
             .chain(&TYPED)
@@ -161,6 +164,10 @@ impl Subject {
                 .all(|word| typed.iter().any(|it| it == word))
         };
         self.names.iter().any(has_all)
+    }
+
+    fn account(&self) -> Option<&str> {
+        Party::split_key(&self.id).1
     }
 
     fn is_named(&self, name: &str) -> bool {
@@ -221,7 +228,8 @@ impl Subject {
     /// `None` if it stays as it is.
     fn redact_text(&mut self, text: &str, is_about: bool) -> Option<String> {
         let Ok(original) = serde_json::from_str::<Value>(text) else {
-            let is_mentioned = text.split('"').any(|it| self.is_named(it));
+            let is_mentioned =
+                (text.split('"')).any(|it| self.is_named(it) || self.account() == Some(it));
             if !text.is_empty() && (is_about || is_mentioned) {
                 return Some(ERASED.into());
             }
@@ -239,6 +247,17 @@ impl Subject {
             _ => return,
         };
         let goes_abroad = fields.get("firm").is_some_and(|it| *it != self.firm);
+        if let Some(account) = self.account() {
+            let names = |field: &str, id: &str| fields.get(field).is_some_and(|it| it == id);
+            is_about |= ACCOUNTS.iter().any(|it| names(it, account));
+            // Only the core knows an account's number, so this entry is all that ties the two.
+            if names("customer", &self.id)
+                && let Some(number) = fields.get_mut("payee")
+                && number.as_str().is_some_and(is_phone)
+            {
+                *number = ERASED.into();
+            }
+        }
         for (field, value) in fields.iter_mut() {
             let is_party = PARTIES.contains(&&**field) && !(goes_abroad && field == "to");
             if is_party && value.as_str().is_some_and(|it| self.is_named(it)) {

@@ -353,7 +353,7 @@ pub(super) async fn mark_paid(session: &mut Session, entries: &[Entry]) -> Resul
         .iter()
         .filter_map(|it| match (it.kind, &it.counterparty) {
             (EntryKind::RemittanceReceived, Some(Counterparty::Firm(firm))) => {
-                Some((firm, &it.customer))
+                Some((firm, it.customer.key()))
             }
             _ => None,
         });

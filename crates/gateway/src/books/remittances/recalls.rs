@@ -165,7 +165,7 @@ pub(super) async fn note_lost(
             rows.row()
                 .text("details", details)
                 .text("firm", firm)
-                .text("customer", &it.customer)
+                .text("customer", it.customer.key())
                 .integer("ledger", it.ledger)
                 .text("reference", hex::encode(&it.reference))
                 .integer("is_credit", it.amount > 0)
