@@ -101,7 +101,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
 
     test("every documented route needs a token with the scope that it names", async () => {
       const { paths } = await north.call("GET", "/openapi.json");
-      const bodies = { put_customer: {}, create_orders: { orders: [] }, erase_customer: {}, create_payment: usd("a", "b", "1"), create_remittance: toKes("a", "b", "1"), create_quote: { amount: "1", asset: "USD", payee_asset: "KES" }, put_rate: { rate: "1" }, create_refund: {}, create_freeze: { asset: "KES", owner: "a", frozen: true }, decide_review: { allow: true }, put_controls: { blocked: true } };
+      const bodies = { put_customer: {}, create_orders: { orders: [] }, erase_customer: {}, erase_account: {}, create_payment: usd("a", "b", "1"), create_remittance: toKes("a", "b", "1"), create_quote: { amount: "1", asset: "USD", payee_asset: "KES" }, put_rate: { rate: "1" }, create_refund: {}, create_freeze: { asset: "KES", owner: "a", frozen: true }, decide_review: { allow: true }, put_controls: { blocked: true } };
       Object.assign(bodies, { create_payment_request: { to: "a", amount: "1", asset: "USD" }, cancel_payment_request: {}, pay_payment_request: { from: "a", qr: "q", amount: "1", asset: "USD" }, create_hold: usd("a", "b", "1"), capture_hold: {}, void_hold: {}, refund_incoming: {} });
       const create_treasury_order = { kind: "funding", issuer: "east", customer: "a", amount: "1", asset: "USD", bank_reference: "r" };
       Object.assign(bodies, { create_treasury_order, cancel_treasury_order: {}, complete_treasury_order: { note: "n" }, reject_treasury_order: { note: "n" }, set_threshold: { below: "1" } });

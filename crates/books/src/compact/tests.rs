@@ -88,7 +88,7 @@ prop_compose! {
         request in of(id()), details in of(hash()),
     ) -> Credit {
         let source = refunded.map_or(Source::Remittance { senders_id }, |(of, part)| Source::Refund { of, senders_id, part });
-        Credit { customer: customer.into(), money, firm, source, request, details }
+        Credit { customer, money, firm, source, request, details }
     }
 }
 

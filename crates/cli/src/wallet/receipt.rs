@@ -182,7 +182,10 @@ fn describe(account: String, record: &Record, rulebook: &Rulebook) -> Option<(St
     };
     let order = (deal.order.as_ref()).filter(|_| deal.route == Route::WithinFirm)?;
     let credited = deal.credit.as_ref().map(|it| &it.customer);
-    let (from, to) = (order.payer.as_str(), order.payee().or(credited)?.as_str());
+    let (from, to) = (
+        order.payer.key().as_str(),
+        order.payee().or(credited)?.key().as_str(),
+    );
     let money = Money::new(rulebook, order.received.asset, order.received.amount);
     let reference = readable(&order.reference);
     let mut text =

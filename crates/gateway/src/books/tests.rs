@@ -182,7 +182,7 @@ impl Stage {
         let entries = history
             .entries
             .iter()
-            .map(|it| (it.customer.to_string(), it.amount));
+            .map(|it| (it.customer.key().to_string(), it.amount));
         assert_eq!(
             amounts(
                 session,

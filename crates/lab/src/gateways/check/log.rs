@@ -66,7 +66,7 @@ fn fact_of(firm: Firm, transfer: Option<Hash>, record: &Record) -> anyhow::Resul
         Record::Shortfall(it) => {
             let attempt = it.attempt.as_ref().context("it names no payer")?;
             let trellis_books::Money { asset, amount } = attempt.money;
-            let payer = Customer::with_id(firm, attempt.customer.as_str())
+            let payer = Customer::with_id(firm, attempt.customer.customer.as_str())
                 .context("its customer is not the lab's")?;
             Some(Fact::Shortfall(
                 key_of(&it.key)?,
@@ -107,17 +107,17 @@ fn deal_of(firm: Firm, recorded: &records::Deal) -> anyhow::Result<Deal> {
     if let Some(order) = &recorded.order {
         deal.order = Some((
             key_of(&order.key)?,
-            swap(&order.payer, order.paid, order.received)?,
+            swap(&order.payer.customer, order.paid, order.received)?,
         ));
         if let Some(payee) = order.payee() {
-            deal.credit = Some((customer(payee)?, money(order.received)));
+            deal.credit = Some((customer(&payee.customer)?, money(order.received)));
         }
     }
     if let Some(trade) = &recorded.trade {
         deal.trade = Some(swap(&trade.customer, trade.gives, trade.gets)?);
     }
     if let Some(credit) = &recorded.credit {
-        deal.credit = Some((customer(&credit.customer)?, money(credit.money)));
+        deal.credit = Some((customer(&credit.customer.customer)?, money(credit.money)));
     }
     Ok(deal)
 }
