@@ -236,14 +236,8 @@ Restart each gateway with the new certificate, so that it deals with partners un
 }
 
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    /// More would mostly wake each other. `TOKIO_WORKER_THREADS` gives any number.
-    const MOST_THREADS: usize = 8;
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    if std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
-        runtime.worker_threads(MOST_THREADS.min(std::thread::available_parallelism()?.get()));
-    }
     // A gateway's tasks end only with the process. A runtime that shuts down would make them panic.
-    Box::leak(Box::new(runtime.enable_all().build()?)).block_on(work)
+    Box::leak(Box::new(trellis_gateway::request_threads::new_runtime("loops")?)).block_on(work)
 }
 
 fn in_office<T>(config: &Path, work: impl AsyncFnOnce(&Office) -> Result<T>) -> Result<T> {

@@ -54,8 +54,9 @@ pub const SWEEP_MS: u64 = 250;
 /// Memory keeps the rows of at most twice this many ledgers, and posting waits while the tables lack four times as many.
 pub const GENERATION_LEDGERS: u64 = 1_024;
 /// What was read of a phone number is used for this long, so that twins soon agree again if their database loses details.
-pub const PHONE_MS: u64 = 2_000;
-/// A request that comes this shortly before then has its number read again. Otherwise a whole turn would wait for that.
-pub const PHONE_AHEAD_MS: u64 = 125;
+pub const PHONE_MS: u64 = 4_000;
+/// A request that comes this shortly before then has its number read again. It must be longer than any request queues: a turn that
+/// meets an old number waits for its fetch, which makes the numbers of the next turn old too.
+pub const PHONE_AHEAD_MS: u64 = 2_000;
 /// [`PHONE_MS`] while details are lost, which may be put back at any time.
 pub const DOUBTFUL_PHONE_MS: u64 = 150;

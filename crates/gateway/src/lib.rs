@@ -82,6 +82,7 @@ mod rebuild;
 mod receipts;
 mod reload;
 mod remittances;
+pub mod request_threads;
 mod reviewer;
 mod rotation;
 mod seeds;

@@ -37,6 +37,7 @@ use crate::policy::InForce;
 use crate::receipts::Receipts;
 use crate::reload::Reloader;
 use crate::remittances::{Claims, Counterparts, KnownPrices, Remittances, keep_details};
+use crate::request_threads::requests;
 use crate::reviewer::Reviewer;
 use crate::rotation::Rotation;
 use crate::seeds::Seeds;
@@ -284,7 +285,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         let issuer = Issuer::new(part, books.clone(), orders.clone())?;
         let server = PartnerServer::new(identity, &keys, part, policy.clone(), authorizer, issuer);
         let port = Port::for_partners(part.listen, certificates.tls.as_ref())?;
-        tasks.spawn(port.serve(server.router(), |_| false));
+        tasks.spawn_on(port.serve(server.router(), |_| false), requests());
         tasks.spawn(keep_details(books.clone(), partners.clone()));
         let prices = Arc::<KnownPrices>::default();
         tasks.spawn(prices.clone().follow(partners.clone()));
@@ -329,7 +330,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         remittances.clone(),
         policy.clone(),
     );
-    tasks.spawn(payouts.clone().run());
+    tasks.spawn_on(payouts.clone().run(), requests());
     tasks.spawn(payouts.clone().end_left_reviews());
     let reviewer = Reviewer {
         remittances: remittances.clone(),
@@ -344,7 +345,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
 
     let door = Door::new(metrics.door.clone());
     let ledgers = books.clone();
-    tasks.spawn(door.clone().keep(move || ledgers.is_stalled()));
+    tasks.spawn_on(door.clone().keep(move || ledgers.is_stalled()), requests());
 
     let api = Api {
         door,
@@ -364,10 +365,8 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         probe: Probe::default(),
         metrics: metrics.clone(),
     };
-    tasks.spawn(api.serve(Port::for_back_end(
-        config.listen,
-        certificates.tls.as_ref(),
-    )?));
+    let port = Port::for_back_end(config.listen, certificates.tls.as_ref())?;
+    tasks.spawn_on(api.serve(port), requests());
     Ok(certificates)
 }
 

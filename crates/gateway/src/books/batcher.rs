@@ -1,11 +1,13 @@
 //! Group commit, and the same for reads: all who ask while one statement runs share the next.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{mpsc, oneshot};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use crate::database;
+use crate::database::{self, Database};
 use crate::door::Rounds;
 use crate::error::{ApiError, Reply};
 
@@ -22,23 +24,46 @@ impl<T: Send + 'static, R: Send + 'static> Batcher<T, R> {
     /// `work` gives one result for each item. Its task ends when this is dropped.
     pub fn new<F>(work: impl Fn(Vec<T>) -> F + Send + 'static) -> Batcher<T, R>
     where
-        F: Future<Output = database::Result<Vec<R>>> + Send,
+        F: Future<Output = database::Result<Vec<R>>> + Send + 'static,
+    {
+        Batcher::start(1, work)
+    }
+
+    /// For work whose order does not matter. A batch mostly waits for round trips, so in PostgreSQL the next need not wait for it.
+    pub fn overlapping<F>(
+        database: &Database,
+        work: impl Fn(Vec<T>) -> F + Send + 'static,
+    ) -> Batcher<T, R>
+    where
+        F: Future<Output = database::Result<Vec<R>>> + Send + 'static,
+    {
+        Batcher::start(if database.is_postgres() { 2 } else { 1 }, work)
+    }
+
+    fn start<F>(at_once: usize, work: impl Fn(Vec<T>) -> F + Send + 'static) -> Batcher<T, R>
+    where
+        F: Future<Output = database::Result<Vec<R>>> + Send + 'static,
     {
         let (sender, mut queue) = mpsc::unbounded_channel::<(T, oneshot::Sender<Reply<R>>)>();
+        let places = Arc::new(Semaphore::new(at_once));
         tokio::spawn(async move {
-            let (mut group, mut rounds) = (Vec::new(), Rounds::new());
-            while queue.recv_many(&mut group, MOST_AT_ONCE).await > 0 {
+            let (mut group, rounds) = (Vec::new(), Arc::new(Mutex::new(Rounds::new())));
+            while let Ok(place) = places.clone().acquire_owned().await
+                && queue.recv_many(&mut group, MOST_AT_ONCE).await > 0
+            {
                 let (began, gap) = (Instant::now(), if group.len() > 1 { BUSY_GAP } else { GAP });
                 let waiting = group.drain(..).filter(|(_, reply)| !reply.is_closed());
                 let (items, replies): (Vec<_>, Vec<_>) = waiting.unzip();
-                let replies = replies.into_iter();
-                match work(items).await.map_err(ApiError::from) {
-                    Ok(results) => replies
-                        .zip(results)
-                        .for_each(|(to, it)| _ = to.send(Ok(it))),
-                    Err(error) => replies.for_each(|to| _ = to.send(Err(error.clone()))),
-                }
-                rounds.note_end(began);
+                let (batch, replies, rounds) = (work(items), replies.into_iter(), rounds.clone());
+                tokio::spawn(async move {
+                    let results = batch.await.map_err(ApiError::from);
+                    rounds.lock().note_end(began);
+                    drop(place);
+                    match results {
+                        Ok(results) => replies.zip(results).for_each(|(to, it)| _ = to.send(Ok(it))),
+                        Err(error) => replies.for_each(|to| _ = to.send(Err(error.clone()))),
+                    }
+                });
                 sleep_until(began + gap).await;
             }
         });

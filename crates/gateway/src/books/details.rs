@@ -71,8 +71,8 @@ impl Details {
             [database.clone(), database.as_saved()].map(|it| (it, cache.clone()));
         Details {
             cache,
-            writes: Batcher::new(move |rows| write(writer.clone(), rows)),
-            reads: Batcher::new(move |hashes| read(reader.clone(), hashes)),
+            writes: Batcher::overlapping(database, move |rows| write(writer.clone(), rows)),
+            reads: Batcher::overlapping(database, move |hashes| read(reader.clone(), hashes)),
         }
     }
 

@@ -80,8 +80,8 @@ impl Offered<'_> {
 
 impl Offers {
     pub fn new(books: &Arc<Books>) -> Offers {
-        let books = books.clone();
-        Offers(Batcher::new(move |rows| write(books.clone(), rows)))
+        let writer = books.clone();
+        Offers(Batcher::overlapping(&books.database, move |rows| write(writer.clone(), rows)))
     }
 
     /// Commits both together.
@@ -101,7 +101,7 @@ async fn write(
     let (asked, offers): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
     let offers = Vec::from_iter(offers.into_iter().flatten());
     let ticket = books.details.cache.ticket();
-    let mut session = books.database.transaction().await?;
+    let mut session = books.database.short_transaction().await?;
     let mut spared = inquiries::insert(&mut session, asked.into_iter().flatten().collect()).await?;
     if let Some(expires_ms) = offers.iter().map(|it| it.expires_ms).max() {
         let listed = Listed::from_iter(offers.iter().map(|it| (it.hash(), it.reference)));
