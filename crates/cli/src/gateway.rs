@@ -237,7 +237,10 @@ Restart each gateway with the new certificate, so that it deals with partners un
 
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     // A gateway's tasks end only with the process. A runtime that shuts down would make them panic.
-    Box::leak(Box::new(trellis_gateway::request_threads::new_runtime("loops")?)).block_on(work)
+    Box::leak(Box::new(trellis_gateway::request_threads::new_runtime(
+        "loops",
+    )?))
+    .block_on(work)
 }
 
 fn in_office<T>(config: &Path, work: impl AsyncFnOnce(&Office) -> Result<T>) -> Result<T> {

@@ -60,7 +60,9 @@ impl<T: Send + 'static, R: Send + 'static> Batcher<T, R> {
                     rounds.lock().note_end(began);
                     drop(place);
                     match results {
-                        Ok(results) => replies.zip(results).for_each(|(to, it)| _ = to.send(Ok(it))),
+                        Ok(results) => replies
+                            .zip(results)
+                            .for_each(|(to, it)| _ = to.send(Ok(it))),
                         Err(error) => replies.for_each(|to| _ = to.send(Err(error.clone()))),
                     }
                 });

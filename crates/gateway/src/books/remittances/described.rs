@@ -32,7 +32,9 @@ impl Described {
         };
         let (writer, reader) = (books.clone(), books.clone());
         Described {
-            writes: Batcher::overlapping(&books.database, move |payees| write(writer.clone(), payees)),
+            writes: Batcher::overlapping(&books.database, move |payees| {
+                write(writer.clone(), payees)
+            }),
             reads: Batcher::new(move |transfers| read(reader.clone(), transfers)),
         }
     }

@@ -81,7 +81,9 @@ impl Offered<'_> {
 impl Offers {
     pub fn new(books: &Arc<Books>) -> Offers {
         let writer = books.clone();
-        Offers(Batcher::overlapping(&books.database, move |rows| write(writer.clone(), rows)))
+        Offers(Batcher::overlapping(&books.database, move |rows| {
+            write(writer.clone(), rows)
+        }))
     }
 
     /// Commits both together.
