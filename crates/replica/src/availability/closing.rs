@@ -79,6 +79,7 @@ impl Availability {
             self.late_budgets.clear();
             self.early.retain(|key, _| view.chain.is_member(key));
         }
+        self.shares.on_ledger();
         self.neighbours.on_ledger(view);
         self.fill_window(view);
     }

@@ -149,6 +149,12 @@ impl Availability {
             .is_some_and(|open| open.fetches.contains_key(&value.hash()))
     }
 
+    /// Whether some slot has been without a body for longer than a forwarder takes.
+    pub(super) fn has_asked_holders(&self) -> bool {
+        let mut lacking = self.slots.values().filter(|it| it.is_lacking());
+        lacking.any(|open| open.fetches.values().any(|it| it.attempts > 0))
+    }
+
     /// Whether a wanted proposal lists this batch and we lack it. Such a batch gets past every budget of the pool.
     pub(super) fn is_missing(&self, batch: &Batch) -> bool {
         self.payer_of_missing(batch).is_some()

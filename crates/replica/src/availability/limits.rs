@@ -53,6 +53,12 @@ pub(super) const CHECKS_PER_INTERVAL: u64 = 4;
 pub(super) const LONGEST_CHECK_GAP_MS: u64 = 100;
 /// So much of each firm's batches in one proposal need not have reached nearly all voters. It is about 500 payments.
 pub(super) const BASE_SHARE_BYTES: u64 = 128 << 10;
+/// Early batches may take this many times what ledgers usually do from their firm...
+pub(super) const SHARE_GAIN: u64 = 2;
+/// ...which is the median of this many...
+pub(super) const SHARE_LEDGERS: usize = 9;
+/// ...up to this. With seven slots a second it is 44 Mbit/s.
+pub(super) const MOST_SHARE_BYTES: u64 = 768 << 10;
 /// For how many ledgers a leader lists none of a firm's batches early, once one of those has reached the voters late.
 pub(super) const LATE_FIRM_LEDGERS: Backoff = Backoff {
     first: 16,

@@ -3,7 +3,7 @@
 //! 1. It lists whatever nearly all the voters that are heard have [acknowledged](super::acknowledging).
 //! 2. Beyond that each firm has a base share, for which a quorum is enough. With more, one firm's burst would go at the pace of
 //!    the quickest quorum, and the other voters' clients would wait behind it.
-//! 3. A [punctual](super::punctuality) firm's share needs no acknowledgement yet.
+//! 3. A [punctual](super::punctuality) firm's share needs no acknowledgement yet, and [grows](super::shares) with a steady flow.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,6 +44,7 @@ impl Acknowledged {
         view: &View,
         waiting: Vec<&'a Held>,
         may_be_early: impl Fn(&Held) -> bool,
+        early_share: u64,
     ) -> Vec<&'a Batch> {
         let (me, federation) = (view.membership.only_me(), &view.membership.federation);
         let heard = NodeSet::from_iter(self.0.keys().copied());
@@ -57,8 +58,12 @@ impl Acknowledged {
             let holders = self.holders_of(batch) | me;
             let has_quorum = federation.holds_a_quorum(&holders);
             let is_overdue = view.tip() > held.kept_at + view.window();
+            let share = match may_be_early(held) {
+                true => early_share,
+                false => BASE_SHARE_BYTES,
+            };
             let is_in_share =
-                bytes + weight(batch) <= BASE_SHARE_BYTES || bytes == 0 && is_overdue && has_quorum;
+                bytes + weight(batch) <= share || bytes == 0 && is_overdue && has_quorum;
             is_punctual &= has_quorum || !held.is_sound() || may_be_early(held);
             if held.is_sound() && has_quorum && view.could_all_lie(heard - holders) {
                 allowed.push(batch);
@@ -125,11 +130,15 @@ impl Availability {
         let firms = pool.waiting_by_firm(cx.state, slot).into_iter();
         let allowed = Vec::from_iter(firms.map(|mut waiting| {
             waiting.retain(|it| !(holds_restarts_back && carries_a_restart(&it.batch)));
-            acknowledged.allowed(cx, waiting, |held| {
+            let bytes: u64 = waiting.iter().map(|it| weight(&it.batch)).sum();
+            let large = waiting.first().filter(|_| bytes > BASE_SHARE_BYTES);
+            let share = large.map_or(BASE_SHARE_BYTES, |it| self.shares.of(cx, &it.batch.lane()));
+            let may_be_early = |held: &Held| {
                 !checks_queue
                     && held.arrived_ms > request.early_after_ms
                     && self.punctuality.allows(cx, held)
-            })
+            };
+            acknowledged.allowed(cx, waiting, may_be_early, share)
         }));
         let early = allowed
             .iter()

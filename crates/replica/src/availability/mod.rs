@@ -22,6 +22,7 @@ mod punctuality;
 mod receiving;
 mod region;
 mod repairing;
+mod shares;
 mod sightings;
 mod spreading;
 mod storing;
@@ -45,6 +46,7 @@ use self::outlines::Outlines;
 use self::pool::{Held, Pool};
 use self::punctuality::Punctuality;
 use self::region::Survey;
+use self::shares::Shares;
 use self::storing::Payer;
 use self::transit::Transit;
 use crate::common::bodies::BodyEvent;
@@ -80,6 +82,7 @@ pub(crate) struct Availability {
     /// By slot.
     acknowledged: BTreeMap<u64, Acknowledged>,
     punctuality: Punctuality,
+    shares: Shares,
     neighbours: Neighbours,
     forwarding: Forwarding,
     survey: Survey,

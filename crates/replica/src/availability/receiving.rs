@@ -164,6 +164,9 @@ impl Availability {
         }
         cx.charge(&lane, Cost::BATCH, Class::Lanes);
         cx.counters.batches_fetched += u64::from(was_fetched);
+        if route == Route::Indirect || self.is_missing(&batch) && self.has_asked_holders() {
+            self.shares.on_overdue(cx, &batch);
+        }
         self.budget.on_arrival(was_fetched);
         (self.late_budgets.entry(lane)).and_modify(|it| it.on_arrival(false));
         self.neighbours.on_arrival(&batch, was_fetched);

@@ -2,7 +2,10 @@ use trellis_ledger::{Amendment, Batch, BatchRef, Ceilings, Hash, MAX_BATCH_BYTES
 use trellis_quorum::NodeSet;
 
 use super::Availability;
-use super::limits::{DRAINED_MS, LATE_MS, MAX_FETCH_WAIT_MS, MOST_UNCHECKED_BYTES};
+use super::limits::{
+    BASE_SHARE_BYTES, DRAINED_MS, LATE_MS, MAX_FETCH_WAIT_MS, MOST_SHARE_BYTES,
+    MOST_UNCHECKED_BYTES, SHARE_LEDGERS,
+};
 use super::pool::Held;
 use crate::common::bodies::{BodyEvent, Want};
 use crate::test_node::{ALL_FIVE, PEERS, TestNode, WINDOW, key, network_file, secret};
@@ -29,13 +32,13 @@ impl Holder {
             .batch(PEERS[1], Vec::new(), &[&self.node.payment(input, "bob")])
     }
 
-    /// The first peer's proposal of `batch` in slot 1.
+    /// The first peer's proposal of `batch` in the next slot.
     fn proposal(&self, batch: &Batch) -> Proposal {
         let view = self.node.view();
         let manifest = view.state.refer_to(batch).into_iter().collect();
         Proposal::sign(
             &secret(PEERS[0]),
-            view.state.slot(1),
+            view.state.slot(view.tip() + 1),
             view.now.wall_ms,
             manifest,
         )
@@ -47,7 +50,7 @@ impl Holder {
             .unwrap();
     }
 
-    /// Takes a turn in which all peers have voted for `value` in slot 1. Returns whether its body became available.
+    /// Takes a turn in which all peers have voted for `value` in the next slot. Returns whether its body became available.
     fn want(&mut self, value: Hash) -> bool {
         let events = self.events_of_wanting(value);
         (events.iter()).any(|it| matches!(it, BodyEvent::Available { .. }))
@@ -56,7 +59,7 @@ impl Holder {
     fn events_of_wanting(&mut self, value: Hash) -> Vec<BodyEvent> {
         let cx = &mut self.node.cx();
         let want = Want {
-            slot: 1,
+            slot: cx.tip() + 1,
             value,
             holders: cx.peers.linked(),
             is_past: false,
@@ -64,6 +67,64 @@ impl Holder {
         self.availability.forget_missing(cx);
         self.availability.gather(cx, &[want], false).unwrap();
         self.availability.take_events(cx)
+    }
+}
+
+/// More than the base share.
+const LARGE_BYTES: u64 = 150 << 10;
+
+/// For the early share of the second peer's firm.
+impl Holder {
+    fn large_batch(&self, place: u64) -> Batch {
+        let payment = self.node.payment(0, "bob");
+        let bytes = (payment.bytes()).repeat(LARGE_BYTES as usize / payment.bytes().len());
+        let number = self.node.view().state.lane_tip(&key(PEERS[1])) + 1 + place;
+        Batch::sign(
+            &self.node.network(),
+            &secret(PEERS[1]),
+            number,
+            Vec::new(),
+            bytes,
+        )
+        .unwrap()
+    }
+
+    fn share_after(&mut self, ledgers: usize, large_batches: u64) -> u64 {
+        for _ in 0..ledgers {
+            let batches = (0..large_batches).map(|it| self.large_batch(it)).collect();
+            self.node.close(batches);
+            self.availability.on_ledger(&mut self.node.cx());
+            self.node.wait(100);
+        }
+        (self.availability.shares).of(&self.node.view(), &key(PEERS[1]))
+    }
+}
+
+#[test]
+fn a_steady_flow_earns_a_larger_early_share_up_to_a_bound_and_a_burst_earns_none() {
+    let mut it = Holder::new();
+    assert_eq!(it.share_after(SHARE_LEDGERS / 2, 3), BASE_SHARE_BYTES);
+    assert!(it.share_after(1, 1).abs_diff(2 * LARGE_BYTES) < 1_000);
+    assert_eq!(it.share_after(1, 3), MOST_SHARE_BYTES);
+    assert_eq!(it.share_after(SHARE_LEDGERS, 0), BASE_SHARE_BYTES);
+}
+
+#[test]
+fn a_voter_that_had_to_ask_for_more_than_a_base_share_grants_no_more_for_a_while() {
+    // Its author cannot mend that by sending it late.
+    for (from, late_ms, is_cut) in [(1, 0, false), (1, LATE_MS, true), (0, LATE_MS, true)] {
+        let mut it = Holder::new();
+        let (earned, batch) = (it.share_after(SHARE_LEDGERS, 1), it.large_batch(0));
+        let proposal = it.proposal(&batch);
+        let value = proposal.value.hash();
+        it.hear(PEERS[0], Message::Proposal(proposal));
+        assert!(!it.want(value));
+        it.node.wait(late_ms);
+        assert!(!it.want(value));
+        it.hear(PEERS[from], Message::Batch(batch));
+        assert!(it.want(value));
+        assert_eq!(it.share_after(1, 1) == BASE_SHARE_BYTES, is_cut);
+        assert_eq!(it.share_after(16, 1), earned);
     }
 }
 

@@ -7,7 +7,7 @@ use trellis_ledger::Batch;
 use trellis_replica::Message;
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
-use trellis_sim::{Broken, Fault, Graph, Plan, World};
+use trellis_sim::{Broken, Fault, Graph, Load, Plan, World};
 
 use crate::stage::{
     Scene, TWO_SEEDS, WINDOW, far_apart, never_resting, play, proposal_in, with_liars,
@@ -43,6 +43,26 @@ fn the_median_payment_takes_under_six_and_a_half_message_delays() {
         let waits_ms = sorted_waits_ms(world);
         let median_ms = waits_ms[waits_ms.len() / 2];
         assert!(median_ms < 650, "the median was {median_ms} ms");
+        Ok(())
+    });
+}
+
+/// One firm sends about twice the base share in each slot.
+#[test]
+fn so_does_that_of_a_firm_whose_steady_flow_is_large() {
+    const RATE: u64 = 5_000;
+    let mut plan = plan(0, 200);
+    (plan.payment_gap_ms, plan.spare_outputs) = (None, 12 * RATE as usize);
+    play(plan, |world| {
+        let mut load = Load::new(1, RATE, (0..FIRMS).map(|it| u64::from(it == 1)));
+        world.close_ledgers(4 * WINDOW)?;
+        load.run(world, 7_000)?;
+        load.take_outcome();
+        load.run(world, 4_000)?;
+        let mut waits_ms = Vec::from_iter(load.take_outcome().waits_ms.iter().map(|it| it.1));
+        waits_ms.sort_unstable();
+        let median_ms = waits_ms[waits_ms.len() / 2];
+        assert!(median_ms < 1_300, "the median was {median_ms} ms");
         Ok(())
     });
 }
