@@ -127,7 +127,7 @@ impl Books {
             row,
             contact,
             ledger,
-        } = (self.known_by(&id_or_phone(name)?, |hash| self.details(hash))).await?;
+        } = self.known_lately(&id_or_phone(name)?).await?;
         Ok(row.map(|row| show_customer(&row.profile, contact, ledger)))
     }
 
@@ -142,6 +142,11 @@ impl Books {
     pub async fn customer_of(&self, party: &Party) -> Reply<Option<Customer>> {
         let customer = self.customer(party.customer.as_str()).await?;
         Ok(customer.map(|it| it.acting_for(party)))
+    }
+
+    /// Its contact is from memory, if that was lately written or read.
+    pub async fn known_lately(&self, name: &Text) -> Reply<Known> {
+        self.known_by(name, |hash| self.details(hash)).await
     }
 
     /// For a change, which must write again whatever the database has lost.

@@ -27,6 +27,7 @@ use futures_util::future::{BoxFuture, FutureExt, TryFutureExt, join_all};
 use serde::Serialize;
 use serde_json::json;
 use serde_json::value::{RawValue, to_raw_value};
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout_at};
 use trellis_books::{Authority, Id};
 use trellis_net::Connection;
@@ -42,7 +43,7 @@ pub use self::price_board::PRICE_GRACE;
 use crate::books::Sought;
 use crate::clock::now_ms;
 use crate::config::Remittances;
-use crate::error::{ErrorCode, Reply};
+use crate::error::{ApiError, ErrorCode, Reply};
 use crate::http::{InBody, MAX_PARTNER_BODY_BYTES, REPLY_TIME};
 use crate::intake::grounds;
 use crate::keys::Keys;
@@ -129,14 +130,12 @@ impl PartnerServer {
         Ok(())
     }
 
-    /// The allowance of the partner that has signed `envelope`, whose `connection` this then is.
+    /// The allowance of the partner that has signed `envelope`, whose `connection` this then is. A twin may just have struck it,
+    /// so it must be [confirmed](Self::confirm) before it is told anything.
     async fn admit(&self, envelope: &Envelope, connection: &Connection) -> Reply<Arc<Allowance>> {
         let (identity, firm) = (&self.identity, &envelope.certificate.firm);
-        let unlisted = || {
-            ErrorCode::Unauthorized.because(format!("it does not list {firm} among its partners"))
-        };
         if !self.policy.config().admits(firm) {
-            return Err(unlisted());
+            return Err(unlisted(firm));
         }
         let roster = self.authorizer.books.roster();
         identity
@@ -147,9 +146,9 @@ impl PartnerServer {
                 now_ms(),
             )
             .map_err(|why| ErrorCode::Unauthorized.because(why))?;
-        self.policy.current().await?;
+        self.policy.settled().await?;
         if !self.policy.admits_partner(firm) {
-            return Err(unlisted());
+            self.confirm(firm).await?;
         }
         let partners = &self.authorizer.partners;
         partners.check_gateway(&envelope.certificate).await?;
@@ -158,11 +157,27 @@ impl PartnerServer {
         Ok(allowance)
     }
 
-    async fn receive(&self, firm: &str, allowance: &Allowance, request: &Envelope) -> Reply<Json> {
+    async fn confirm(&self, firm: &str) -> Reply<()> {
+        self.policy.current().await?;
+        (self.policy.admits_partner(firm).then_some(())).ok_or_else(|| unlisted(firm))
+    }
+
+    /// Only the questions that each remittance waits for are begun before the firm is `confirmed`. The writer checks an offer's
+    /// firm itself.
+    async fn receive(
+        &self,
+        firm: &str,
+        allowance: &Allowance,
+        request: &Envelope,
+        confirmed: &SetOnce<()>,
+    ) -> Reply<Json> {
         let message = &request.message;
         let turn = allowance.turn(message.len()).await?;
         let answer_all = async |questions: Vec<Question>, turn| {
             let only_waits = |it: &Question| matches!(it, Question::Beneficiary { .. });
+            if !(questions.iter()).all(|it| only_waits(it) || matches!(it, Question::Offer(_))) {
+                confirmed.wait().await;
+            }
             let _place = match questions.iter().all(only_waits) {
                 true => allowance.stand_aside(turn),
                 false => turn,
@@ -174,7 +189,12 @@ impl PartnerServer {
                 .charge(answers.iter().filter(|it| it.is_err()).count() * FAILED_QUESTION_BYTES);
             Reply::Ok(answers)
         };
-        match serde_json::from_str(message).map_err(|error| ErrorCode::BadRequest.because(error))? {
+        let message =
+            serde_json::from_str(message).map_err(|error| ErrorCode::BadRequest.because(error))?;
+        if !matches!(message, Message::Ask(_) | Message::Private(_)) {
+            confirmed.wait().await;
+        }
+        match message {
             Message::Hello => Ok(to_json(WithTerms {
                 greeting: &self.greeting,
                 terms: self.policy.with_dealing(|it| Told::to(firm, it)),
@@ -207,22 +227,16 @@ impl PartnerServer {
             Question::Beneficiary { reference, id } => Some([Id(*reference), Id(*id)]),
             _ => None,
         }));
-        let answers = async {
-            let paid = &beneficiaries::await_any(books, authorized, firm, awaited).await?;
-            let (is_alone, deadline) = (questions.len() == 1, Instant::now() + ANSWER_TIME);
-            let answer = |question| async move {
-                let late = |_| ErrorCode::TryLater.because("it could not answer in time");
-                let answer = self.answer(firm, question, paid, is_alone);
-                timeout_at(deadline, answer).await.map_err(late)?
-            };
-            Ok(join_all(questions.into_iter().map(answer)).await)
-        };
         // An error for the whole message sends the partner to this gateway's twin.
-        let ready = async {
-            books.check_recent(&books.working.head())?;
-            books.look(|_| ()).await
+        books.check_recent(&books.working.head())?;
+        let paid = &beneficiaries::await_any(books, authorized, firm, awaited).await?;
+        let (is_alone, deadline) = (questions.len() == 1, Instant::now() + ANSWER_TIME);
+        let answer = |question| async move {
+            let late = |_| ErrorCode::TryLater.because("it could not answer in time");
+            let answer = self.answer(firm, question, paid, is_alone);
+            timeout_at(deadline, answer).await.map_err(late)?
         };
-        Ok(tokio::try_join!(ready, answers)?.1)
+        Ok(join_all(questions.into_iter().map(answer)).await)
     }
 
     /// Each kind has its own allocation, so a question takes only the memory that its kind needs.
@@ -322,6 +336,10 @@ impl PartnerServer {
     }
 }
 
+fn unlisted(firm: &str) -> ApiError {
+    ErrorCode::Unauthorized.because(format!("it does not list {firm} among its partners"))
+}
+
 fn to_json(answer: impl Serialize) -> Json {
     to_raw_value(&answer).expect("an answer has only strings for keys")
 }
@@ -353,7 +371,11 @@ async fn receive(
     let InBody(request) = InBody::<Envelope>::from_request(request, &()).await?;
     let allowance = server.admit(&request, &connection).await?;
     let (identity, firm) = (&server.identity, &request.certificate.firm);
-    let reply = server.receive(firm, &allowance, &request).await;
+    let confirmed = SetOnce::new();
+    let (_, reply) = tokio::try_join!(
+        (server.confirm(firm)).map_ok(|()| confirmed.set(())),
+        (server.receive(firm, &allowance, &request, &confirmed)).map(Ok)
+    )?;
     Ok(axum::Json(identity.seal(
         Context::ReplyTo(request.signature),
         &reply,

@@ -237,7 +237,7 @@ impl Payees {
                 sender: announcement.sender.clone(),
             };
             let payee = &announcement.payee;
-            let known = self.books.known(&id_or_phone(payee)?).await?;
+            let known = self.books.known_lately(&id_or_phone(payee)?).await?;
             (
                 Source::Remittance { senders_id },
                 self.find(firm, payee, known, Some(announcement), asker, disclosure)
