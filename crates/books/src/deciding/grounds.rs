@@ -125,7 +125,9 @@ impl Grounds {
             Authority::Partner(firm) => check_partner(draft, firm)?,
             Authority::Token(token) => token.check(draft)?,
         }
-        self.premises.iter().try_for_each(|it| it.check(draft))
+        // A row that is not loaded reads as absent. All are read even so, or each would take a fetch of its own.
+        let checks = self.premises.iter().map(|it| it.check(draft));
+        checks.reduce(Result::and).unwrap_or(Ok(()))
     }
 }
 

@@ -12,7 +12,7 @@ use super::former::NOT_REBUILDING;
 use super::paging::{Conditions, end_page};
 use super::tables::{Stored, decode, find};
 use crate::clock::now_ms;
-use crate::database::{Columns, Result};
+use crate::database::{Columns, Database, Result};
 use crate::error::Reply;
 use crate::model::{self, PayoutCounts, PayoutDelay, PayoutPage, name_of};
 
@@ -86,9 +86,9 @@ impl Books {
         }
     }
 
-    /// The same, with whether this database has their rows.
+    /// The same, with whether this database has their rows. It waits for no save, since rows are written ahead of their record.
     pub async fn show_payouts(&self, payouts: &[Payout]) -> Result<Vec<model::Payout>> {
-        let mut session = self.database.read().await?;
+        let mut session = self.database.as_saved().read().await?;
         let (assets, hashes): (_, Vec<_>) = payouts
             .iter()
             .map(|it| (it.order.total.asset, it.order.details))
@@ -168,12 +168,28 @@ impl Books {
     }
 
     /// Those that a gateway has work to do for. The oldest with no delay come first, and then those that have waited longest for a turn.
-    pub async fn busy_payouts(&self, most: u64) -> Result<Vec<Payout>> {
+    /// It waits for no save, so it finds a payout that has just been ordered only among the `unsaved`.
+    pub async fn busy_payouts(&self, unsaved: Vec<Id>, most: u64) -> Reply<Vec<Payout>> {
         let sql = &format!(
             "SELECT body FROM posted_payouts LEFT JOIN payout_leases AS delayed ON delayed.id = posted_payouts.id AND delays <> '[]'
              WHERE is_busy = 1 AND status <> 'cancelled' AND {NOT_REBUILDING} ORDER BY COALESCE(renewed_ms / {TURN_MS}, 0), renewed_ms DESC, created_ms LIMIT $1"
         );
-        self.payouts_by(sql, most).await
+        let saved = payouts_by(&self.database.as_saved(), sql, most).await?;
+        let mut ids = Vec::from_iter(saved.iter().map(Payout::id));
+        for id in unsaved {
+            if ids.len() < most as usize && !ids.contains(&id) {
+                ids.push(id);
+            }
+        }
+        let found = self.look(move |rows| {
+            let found = ids
+                .iter()
+                .filter_map(|id| rows.tables.payouts.get(id).cloned());
+            Vec::from_iter(
+                found.filter(|it| it.is_busy() && it.status() != PayoutStatus::Cancelled),
+            )
+        });
+        found.await
     }
 
     /// Those that were cancelled while rows waited for reviews, which are still open.
@@ -181,17 +197,7 @@ impl Books {
         let sql = format!(
             "SELECT body FROM posted_payouts WHERE is_busy = 1 AND status || '' = 'cancelled' AND {NOT_REBUILDING} ORDER BY created_ms DESC LIMIT $1"
         );
-        self.payouts_by(&sql, most).await
-    }
-
-    async fn payouts_by(&self, sql: &str, most: u64) -> Result<Vec<Payout>> {
-        let bodies: Vec<(String,)> = self
-            .database
-            .read()
-            .await?
-            .query(sql, vec![most.into()])
-            .await?;
-        bodies.iter().map(|(body,)| decode(body)).collect()
+        payouts_by(&self.database, &sql, most).await
     }
 
     /// Takes or renews the leases of those `wanted` that no other gateway holds, and returns their ids.
@@ -230,6 +236,7 @@ impl Books {
         );
         let found: Option<(String,)> = self
             .database
+            .as_saved()
             .read()
             .await?
             .first(sql, vec![id.as_str().into()])
@@ -238,4 +245,9 @@ impl Books {
             .and_then(|(it,)| serde_json::from_str(&it).ok())
             .unwrap_or_default())
     }
+}
+
+async fn payouts_by(database: &Database, sql: &str, most: u64) -> Result<Vec<Payout>> {
+    let bodies: Vec<(String,)> = database.read().await?.query(sql, vec![most.into()]).await?;
+    bodies.iter().map(|(body,)| decode(body)).collect()
 }

@@ -1,8 +1,8 @@
 //! The rows that pay this firm's own customers. Each is tied to a customer's id when the payout is ordered, and loses its phone
 //! number and name. So a number that changes hands redirects no row, and erasing a payee leaves neither in a payout.
 
-use trellis_books::Text;
 use trellis_books::rows::PART_ROWS;
+use trellis_books::{Premise, Text};
 use trellis_ledger::Hash;
 
 use super::Payouts;
@@ -13,22 +13,32 @@ use crate::model::{PayoutItem, id_or_phone, is_phone};
 use crate::names::names_agree;
 
 impl Payouts {
-    /// An error names the first row that is wrong.
-    pub(super) async fn tie_to_customers(&self, file: &mut File, checks_names: bool) -> Reply<()> {
+    /// `note` gets what each row goes by. An error names the first row that is wrong.
+    pub(super) async fn tie_to_customers(
+        &self,
+        file: &mut File,
+        checks_names: bool,
+        mut note: impl FnMut(Premise),
+    ) -> Reply<()> {
         for (part, text) in (0..).zip(&mut file.parts) {
             let mut items: Vec<PayoutItem> =
                 serde_json::from_str(text).expect("it was written from such rows");
             let rows = (part * PART_ROWS + 1..).zip(&mut items);
             let own = Vec::from_iter(rows.filter(|(_, it)| it.firm.is_none()));
             if !own.is_empty() {
-                self.tie(own, checks_names).await?;
+                self.tie(own, checks_names, &mut note).await?;
                 *text = File::part_of(&items);
             }
         }
         Ok(())
     }
 
-    async fn tie(&self, mut rows: Vec<(u32, &mut PayoutItem)>, checks_names: bool) -> Reply<()> {
+    async fn tie(
+        &self,
+        mut rows: Vec<(u32, &mut PayoutItem)>,
+        checks_names: bool,
+        note: &mut impl FnMut(Premise),
+    ) -> Reply<()> {
         let payees = rows
             .iter()
             .map(|(_, it)| id_or_phone(&it.to))
@@ -55,6 +65,10 @@ impl Payouts {
                     .map_err(in_row)?;
             }
             item.to = id.to_string();
+            note(Premise::Details {
+                customer: id,
+                details,
+            });
         }
         Ok(())
     }

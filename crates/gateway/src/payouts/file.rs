@@ -26,7 +26,7 @@ pub struct Manifest {
 }
 
 /// A request whose every row is well formed.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct File {
     pub terms: PayoutTerms,
     /// The payees', each with the number of its first row.

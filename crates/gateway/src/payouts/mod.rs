@@ -39,6 +39,7 @@ use trellis_books::Id;
 use trellis_books::rows::{Payout, PayoutStatus};
 
 pub use self::request::Format;
+use self::runner::Unsaved;
 use self::uploads::Uploads;
 use self::window::Windows;
 use crate::books::Books;
@@ -56,6 +57,7 @@ pub struct Payouts {
     remittances: Arc<Remittances>,
     policy: InForce,
     windows: Windows,
+    unsaved: Unsaved,
     pub uploads: Uploads,
 }
 
@@ -74,6 +76,7 @@ impl Payouts {
             remittances,
             policy,
             windows: Windows::default(),
+            unsaved: Unsaved::default(),
             uploads: Uploads::default(),
         })
     }

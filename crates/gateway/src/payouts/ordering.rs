@@ -7,7 +7,9 @@ use serde_json::json;
 use tokio::time::Instant;
 use trellis_books::records::{Answer, Key, PayoutOrder};
 use trellis_books::rows::Payout;
-use trellis_books::{Credential, Decision, Grounds, Id, Money, PayoutPlacement, Request, Text};
+use trellis_books::{
+    Credential, Decision, Grounds, Id, Money, PayoutPlacement, Premise, Request, Text,
+};
 use trellis_ledger::Hash;
 
 use super::Payouts;
@@ -17,6 +19,9 @@ use crate::error::{ApiError, ErrorCode, Reply};
 use crate::intake::grounds;
 use crate::model::{self, id_or_phone, party_of, to_text};
 use crate::orders::{PATIENCE, unrecorded};
+
+/// The writer checks the payees of up to this many rows again, which takes it about a millisecond.
+const MOST_RECHECKED_ROWS: u32 = 2_048;
 
 impl Payouts {
     /// The same request again gives the payout as it stands, and puts back its rows if a restore has lost them.
@@ -77,6 +82,13 @@ impl Payouts {
     /// Returns once the books have the payout, or its refusal.
     async fn place(&self, key: &Key, grounds: &Grounds, mut file: File) -> Reply<()> {
         self.check_firms(&file)?;
+        if let Some((tied, payer, premises)) = self.tie_at_once(&file).await {
+            let grounds = grounds.given(premises);
+            match self.place_tied(key, &grounds, tied, payer, Ok(())).await {
+                Err(error) if error == unrecorded(Decision::Overtaken) => {}
+                placed => return placed,
+            }
+        }
         // The writer cannot check a million phone numbers again, so they must be read from books that are not behind.
         self.intake
             .await_the_present(grounds, Instant::now() + PATIENCE)
@@ -89,12 +101,43 @@ impl Payouts {
             .customer_row(id_or_phone(&file.terms.from)?)
             .await?;
         let (payer, checked) = match payer {
-            Some(it) => (it.profile.id, self.tie_to_customers(&mut file, true).await),
+            Some(it) => (
+                it.profile.id,
+                self.tie_to_customers(&mut file, true, drop).await,
+            ),
             None => (
                 Text::suspense(),
                 Err(ErrorCode::UnknownCustomer.because("from: this firm has no such customer")),
             ),
         };
+        self.place_tied(key, grounds, file, payer, checked).await
+    }
+
+    /// Spares a small payout the ledger that shows the books to be present, unless they have anything against it. With the file
+    /// come its payer, and all that the writer must check again.
+    async fn tie_at_once(&self, file: &File) -> Option<(File, Text, Vec<Premise>)> {
+        let mut file =
+            (file.rows <= MOST_RECHECKED_ROWS && file.doubt.is_none()).then(|| file.clone())?;
+        let from = id_or_phone(&file.terms.from).ok()?;
+        let payer = self.books.customer_row(from).await.ok()?.1?.profile;
+        let mut premises = vec![Premise::Details {
+            customer: payer.id.clone(),
+            details: payer.details,
+        }];
+        let tied = self.tie_to_customers(&mut file, true, |it| premises.push(it));
+        tied.await.ok()?;
+        Some((file, payer.id, premises))
+    }
+
+    /// It is refused unless its customers were `checked` with success.
+    async fn place_tied(
+        &self,
+        key: &Key,
+        grounds: &Grounds,
+        file: File,
+        payer: Text,
+        checked: Reply<()>,
+    ) -> Reply<()> {
         let payer = party_of(payer, file.terms.from_account.as_deref())?;
         let total = Money {
             asset: self.books.assets().id(&file.terms.asset)?,
@@ -127,6 +170,7 @@ impl Payouts {
             let began = Instant::now();
             self.is_cleared(&placement, grounds).await?;
             self.windows.note_ledger_time(began.elapsed());
+            (self.unsaved).add(key.id, self.books.working.head().last.sequence);
         }
         Ok(())
     }
@@ -137,7 +181,7 @@ impl Payouts {
             return Ok(());
         }
         if let Err(error @ ApiError { retry: true, .. }) =
-            self.tie_to_customers(&mut file, false).await
+            self.tie_to_customers(&mut file, false, drop).await
         {
             return Err(error);
         }

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use trellis_books::Id;
@@ -43,9 +44,27 @@ struct Runner {
     renewed: Instant,
 }
 
+/// The payouts that were ordered here, each with a ledger that has it, until that is saved. So their rows wait for no save.
+#[derive(Default)]
+pub struct Unsaved(watch::Sender<Vec<(Id, u64)>>);
+
+impl Unsaved {
+    pub fn add(&self, payout: Id, ledger: u64) {
+        self.0.send_modify(|it| it.push((payout, ledger)));
+    }
+
+    fn after(&self, saved: u64) -> Vec<Id> {
+        self.0.send_if_modified(|it| {
+            it.retain(|(_, ledger)| *ledger > saved);
+            false
+        });
+        self.0.borrow().iter().map(|(id, _)| *id).collect()
+    }
+}
+
 impl Payouts {
     pub async fn run(self: Arc<Self>) -> Infallible {
-        let mut postings = self.books.postings();
+        let (mut postings, mut orders) = (self.books.postings(), self.unsaved.0.subscribe());
         let mut runner = Runner {
             payouts: self,
             holder: Id(rand::random()),
@@ -54,15 +73,20 @@ impl Payouts {
             renewed: Instant::now(),
         };
         loop {
-            if postings.borrow_and_update().busy_payouts == 0 {
+            let saved = postings.borrow_and_update().clone();
+            let unsaved = runner.payouts.unsaved.after(saved.last.sequence);
+            if saved.busy_payouts == 0 && unsaved.is_empty() {
                 runner.jobs.clear();
             } else {
-                if let Err(error) = runner.look_for_work().await {
+                if let Err(error) = runner.look_for_work(unsaved).await {
                     tracing::debug!(%error, "cannot look for payouts that have work");
                 }
                 sleep(RECHECK).await;
             }
-            let _ = timeout(RENEWAL, postings.changed()).await;
+            tokio::select! {
+                _ = timeout(RENEWAL, postings.changed()) => {}
+                _ = orders.changed() => {}
+            }
         }
     }
 
@@ -108,12 +132,12 @@ impl Payouts {
 }
 
 impl Runner {
-    async fn look_for_work(&mut self) -> Reply<()> {
+    async fn look_for_work(&mut self, unsaved: Vec<Id>) -> Reply<()> {
         // Books that are catching up pass through payouts that have long ended.
         let books = &self.payouts.books;
         books.check_ready().await?;
         self.payouts.policy.settled().await?;
-        let busy = books.busy_payouts(MOST_JOBS).await?;
+        let busy = books.busy_payouts(unsaved, MOST_JOBS).await?;
         let mut seen = Vec::from_iter(busy.iter().map(|it| (it.id(), it.version)));
         seen.sort();
         if seen == self.seen && self.renewed.elapsed() < RENEWAL {
