@@ -2,16 +2,23 @@
 //! hold only payments.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{Hash, PublicKey};
+use trellis_ledger::{Hash, Ledger, PublicKey, State};
 use trellis_quorum::NodeSet;
 use trellis_replica::{Message, Outline};
 
 use super::{Verdict, ensure};
 
-/// The most that a proposal may list of one firm without a quorum's word.
+/// The most that a proposal may list of one firm without a quorum's word...
 const EARLY_BYTES: usize = 128 << 10;
+/// ...unless most of this many ledgers have each just taken half as much...
+const STEADY_LEDGERS: u64 = 9;
+/// ...and then this.
+const STEADY_EARLY_BYTES: usize = 768 << 10;
+/// A ledger's batch counts as no less.
+const LEAST_BATCH_BYTES: usize = 4 << 10;
 
 type Name = [u8; 16];
 
@@ -23,6 +30,8 @@ pub struct Listings {
     of_payments: Vec<(Hash, PublicKey, usize)>,
     /// By machine and slot, who has told that machine that it holds each batch.
     told: BTreeMap<(usize, u64), BTreeMap<Name, Vec<PublicKey>>>,
+    /// The lanes and sizes of each ledger's batches.
+    taken: BTreeMap<u64, Vec<(PublicKey, usize)>>,
 }
 
 impl Listings {
@@ -47,12 +56,36 @@ impl Listings {
         }
     }
 
-    pub fn on_closed(&mut self, at: usize, sequence: u64) {
+    pub fn on_closed(&mut self, at: usize, ledger: &Ledger) {
+        let (sequence, batches) = (ledger.header.sequence, ledger.batches.iter());
         self.told.remove(&(at, sequence));
+        let sizes = batches.map(|it| (it.lane(), it.size().max(LEAST_BATCH_BYTES)));
+        self.taken.insert(sequence, sizes.collect());
+    }
+
+    /// For a leader whose last ledger was one of the `tips`. One that no node has published yet may have any size.
+    fn early_bytes(&self, tips: RangeInclusive<u64>, is_own: impl Fn(&PublicKey) -> bool) -> usize {
+        let taken = |sequence: u64| {
+            let Some(batches) = self.taken.get(&sequence) else {
+                return STEADY_EARLY_BYTES * usize::from(sequence > 0);
+            };
+            batches
+                .iter()
+                .filter(|it| is_own(&it.0))
+                .map(|it| it.1)
+                .sum()
+        };
+        let median = |tip: u64| {
+            let ledgers = (0..STEADY_LEDGERS).map(|age| taken(tip.saturating_sub(age)));
+            let mut sizes: Vec<usize> = ledgers.collect();
+            sizes.sort_unstable();
+            sizes[sizes.len() / 2]
+        };
+        (2 * tips.map(median).max().unwrap_or(0)).clamp(EARLY_BYTES, STEADY_EARLY_BYTES)
     }
 
     /// `roster` is the map whose quorums count in the outline's slot. The leader's own word needs no message.
-    pub fn check(&self, at: usize, roster: &Roster, outline: &Outline) -> Verdict {
+    pub fn check(&self, at: usize, roster: &Roster, state: &State, outline: &Outline) -> Verdict {
         let (slot, leader) = (outline.value.sequence, &outline.value.proposer);
         let hold_a_quorum = |voters: &[PublicKey]| {
             let nodes = voters.iter().chain([leader]).filter_map(|it| roster.id(it));
@@ -70,10 +103,12 @@ impl Listings {
         let early = self.of_payments.iter().rev();
         let early = early.filter(|(hash, ..)| outline.lists(hash) && !backed.contains(hash));
         for (_, lane, size) in early.take(listed.saturating_sub(allowed)) {
-            let firm = roster.id(lane).map(|it| roster.firm_index(it));
-            let bytes = early_bytes.entry(firm).or_insert(0);
+            let firm_of = |lane: &PublicKey| roster.id(lane).map(|it| roster.firm_index(it));
+            let bytes = early_bytes.entry(firm_of(lane)).or_insert(0);
             *bytes += size;
-            allowed += usize::from(*bytes <= EARLY_BYTES);
+            let tips = slot.saturating_sub(state.window())..=state.tip().sequence;
+            let most = || self.early_bytes(tips, |it| firm_of(it) == firm_of(lane));
+            allowed += usize::from(*bytes <= EARLY_BYTES || *bytes <= most());
         }
         ensure!(
             allowed >= listed || hold_a_quorum(&[]),

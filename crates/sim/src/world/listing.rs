@@ -18,7 +18,7 @@ impl World {
                 } if is_honest => self.check_outline(at, outline)?,
                 Effect::Send { message, .. } => self.listings.on_sent(message),
                 Effect::Closed(ledger) => {
-                    self.listings.on_closed(at, ledger.header.sequence);
+                    self.listings.on_closed(at, ledger);
                     if is_honest && self.only_lanes_misbehave() {
                         self.check_nobody_is_framed(at)?;
                     }
@@ -31,16 +31,16 @@ impl World {
 
     fn check_outline(&self, at: usize, outline: &Outline) -> Verdict {
         let replica = self.replica(at).expect("only a running machine sends");
-        let roster = replica.state().roster();
+        let (state, roster) = (replica.state(), replica.state().roster());
         // The turn that sent it may also have ended its map.
         if outline.batches.is_empty() || roster.hash() != outline.value.trust_map {
             return Ok(());
         }
         match self.machines[at].restarts.is_empty() {
-            true => self.listings.check(at, roster, outline),
+            true => self.listings.check(at, roster, state, outline),
             false => self
                 .listings
-                .check(at, &replica.restarts().widen(roster), outline),
+                .check(at, &replica.restarts().widen(roster), state, outline),
         }
     }
 
