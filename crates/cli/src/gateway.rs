@@ -6,6 +6,7 @@ mod log;
 mod motion;
 mod office;
 mod rebuild;
+mod settings;
 mod wind_up;
 
 use std::fs::OpenOptions;
@@ -381,7 +382,7 @@ pub fn create(dir: &Path, config: &Config) -> Result<Applicant> {
         .create_new(true)
         .mode(0o600)
         .open(&path)?;
-    file.write_all(toml::to_string(config)?.as_bytes())?;
+    file.write_all(settings::explained(config)?.as_bytes())?;
     Ok(Applicant::for_new_gateway(&seed.seed()))
 }
 
