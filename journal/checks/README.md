@@ -23,3 +23,4 @@ Records of testing and reading, most of them by someone who had not written the 
 | [seeds-at-303143b2](seeds-at-303143b2.md) | More fresh seeds, and the one that failed |
 | [seeds-and-the-lab-at-b1076c98](seeds-and-the-lab-at-b1076c98.md) | Fresh seeds of the simulator, and why the lab's tests fail on an overloaded machine |
 | [tests-after-the-one-queue](tests-after-the-one-queue.md) | An independent reading of 117 changed files of tests, of which four were looser |
+| [fault-tests-after-the-engine](fault-tests-after-the-engine.md) | An independent reading of every test that changed since `c65f484a`. Two had stopped covering a case, and are restored |

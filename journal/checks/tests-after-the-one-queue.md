@@ -6,7 +6,7 @@ This was done by reading. Nothing was built or run, except one line of shell tha
 Of 117 changed files of tests, harnesses and load, 97 are as strict or stricter, 16 changed with the product, and 4 are looser. No existing workload or network file changed, and no test file was deleted.
 
 **Repaired since:** the lab's clients pause only under `--pausing-clients`, the look-up beyond `names_per_day` has a test again, every step must declare a job, and the two trials require both names to be empty.
-**Not repaired:** `slow_partners` runs only with `full_names`, and the two new files can still skip.
+**Not repaired:** the two new files can still skip. [A later reading](fault-tests-after-the-engine.md) restored `slow_partners`.
 
 ## Looser
 

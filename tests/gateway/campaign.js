@@ -27,6 +27,8 @@ import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
 import { SETBACKS, differsOnlyInDetails } from "./setbacks.js";
 
 const DESK = "south";
+/** Its account has version 1 of the records, as has each that an earlier release opened. */
+const UPGRADED = "north";
 /** Far more than all remittances together, so that only those meant to are refused for lack of funds. */
 const FUNDS = { USD: 100_000, KES: 10_000_000 };
 
@@ -56,7 +58,8 @@ export async function setUp(site, { customers, sqlite, holds, freezes, keepsSpar
     const ownFirst = network.nodes.toSorted((left, right) => (right.firm === name) - (left.firm === name));
     const liar = await LyingNode.before(site, ownFirst[0]);
     const nodes = [liar.url, ...ownFirst.map(({ api }) => api)];
-    return Object.assign(new Firm(site, network, name, database, { gateways: 2, remittances, nodes, keepsSpare, screens: holds && name !== DESK }), { liar, sentAgain: [] });
+    const options = { gateways: 2, remittances, nodes, keepsSpare, screens: holds && name !== DESK, recordsVersion: name === UPGRADED ? 1 : 2 };
+    return Object.assign(new Firm(site, network, name, database, options), { liar, sentAgain: [] });
   };
   const firms = await Promise.all(["north", "east", DESK].map(firm));
   const world = { network, firms, partner, payments: [] };
@@ -194,6 +197,8 @@ async function injectSetbacks({ firms, payments }, count, random, { remittances,
     onBackup();
     for (const gateway of gateways) await claim(gateway);
     await firm.ready();
+    // A gateway that was frozen while its database was down learns of that only now, and may say `try_later`.
+    await eventually("it takes a newcomer", () => firm.addCustomer(`newcomer-${turn}`));
     await firm.addCustomer(`newcomer-${turn}`, {}, { KES: "1000" });
     // Seeds are kept apart from the machine, so only an image would lose one.
     await Promise.all([kind.includes("image") || firm.changeSeed(), sleep(1_000 + 2_000 * random())]);

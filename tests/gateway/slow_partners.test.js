@@ -1,5 +1,5 @@
 // Partners that are slow, and links that repeat or hold up messages, cost a remittance no more than they must.
-// North sends, east has the payee, and south is the desk. East names its payee before it is paid.
+// North sends, east has the payee, and south is the desk. East names its payee before it is paid, except in slow_partners_by_default.test.js.
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
@@ -15,6 +15,7 @@ import { SETBACKS } from "./setbacks.js";
 
 /** Longer than an authorization lasts. */
 const SLOW_SCREENING_MS = 6_000;
+const NAMES_AT_ONCE = !new URL(import.meta.url).searchParams.has("by-default");
 let site, north, east, south, toEast, toSouth;
 
 before(async () => {
@@ -22,7 +23,7 @@ before(async () => {
   const network = await startNetwork(site);
   const firm = (name, options) => new Firm(site, network, name, sqliteFile(site, name), options);
   north = firm("north", { remittances: 'default_desk = "south"' });
-  east = firm("east", { remittances: 'phone_prefixes = ["+254"]\nfull_names = ["north"]\nlimits = { look_ups_per_day = 10 }', screens: true });
+  east = firm("east", { remittances: `phone_prefixes = ["+254"]\n${NAMES_AT_ONCE ? 'full_names = ["north"]' : ""}\nlimits = { look_ups_per_day = 10 }`, screens: true });
   south = firm("south", { remittances: 'desk_customer = "desk"', screens: true });
   [toEast, toSouth] = await Promise.all([east, south].map((it) => frontOf(site, it)));
   await Promise.all([north.setUp([north, toEast, toSouth]), east.setUp([north]), south.setUp([north])]);
@@ -107,7 +108,8 @@ test("a webhook that went out before its payee's name came never changes, and th
   assert.deepEqual(north.receiver.faults, []);
 });
 
-test("a remittance that has expired names no payee, so a name that comes late changes nothing (bug 1421)", async (t) => {
+// By default no name comes for a remittance that is not paid.
+if (NAMES_AT_ONCE) test("a remittance that has expired names no payee, so a name that comes late changes nothing (bug 1421)", async (t) => {
   const [ended, [gateway]] = [gate(), north.gateways];
   t.after(() => ended.open());
   t.mock.method(toSouth, "handle", (envelope, passOn) => (envelope.message.includes("offer") ? ended.then(passOn) : passOn()));
