@@ -6,6 +6,7 @@ COPY .cargo .cargo
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
 COPY networks networks
+COPY examples examples
 RUN cargo build --release --locked
 
 FROM gcr.io/distroless/cc-debian12:nonroot

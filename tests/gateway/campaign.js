@@ -33,7 +33,7 @@ const UPGRADED = "north";
 const FUNDS = { USD: 100_000, KES: 10_000_000 };
 
 /** Mulberry32: the same seed gives the same remittances and the same order of faults. */
-function seeded(seed) {
+export function seeded(seed) {
   const random = () => {
     let bits = Math.imul((seed += 0x6d2b79f5) ^ (seed >>> 15), seed | 1);
     seed |= 0;

@@ -7,6 +7,7 @@ use trellis_books::records::Reason;
 use utoipa::ToSchema;
 
 use crate::database::DatabaseError;
+use crate::iso_reason::IsoReason;
 
 const MAX_MESSAGE_CHARS: usize = 400;
 
@@ -23,6 +24,9 @@ pub struct ApiError {
     pub unpaid: bool,
     /// What is wrong and what to do about it, for people.
     pub message: String,
+    /// Present only if the payee's firm has given a code.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<IsoReason>,
     /// For the header `Retry-After`, which is 1 at least.
     #[serde(skip)]
     pub retry_after_s: u8,
@@ -92,6 +96,8 @@ pub enum ErrorCode {
     Paused,
     /// The idempotency key is from before a restore, and the books cannot tell what became of it.
     StaleKey,
+    /// The statement's lines before that cursor may no longer hold.
+    StaleCursor,
 }
 
 impl ErrorCode {
@@ -104,6 +110,7 @@ impl ErrorCode {
             NotFound => 404,
             MethodNotAllowed => 405,
             KeyReused | StaleKey | PhoneTaken | FundsInUse | Held | AlreadyDecided => 409,
+            StaleCursor => 409,
             Frozen | NotIssuer | Blocked | OverLimit | AlreadyRefunded => 422,
             AlreadyPaid | NoLongerOpen | WrongAmount | PayeeChanged | TooLate => 422,
             UnknownCustomer | UnknownFirm | UnknownPayee | InsufficientFunds | TooFragmented
@@ -133,6 +140,12 @@ impl ErrorCode {
             // A token may have been revoked since the first attempt, whose outcome is then still open.
             retry: self.leaves_open() || matches!(self, Self::Unauthorized | Self::Forbidden),
             unpaid: false,
+            reason: matches!(
+                self,
+                Self::UnknownPayee | Self::Declined | Self::PartnerUnavailable
+            )
+            .then(|| IsoReason::in_message(&message))
+            .flatten(),
             message,
             retry_after_s: 0,
         }

@@ -28,6 +28,8 @@
 //! | `sheet` | Reads CSV as spreadsheets save it, and makes text safe for them |
 //! | `camt053` | Writes a customer's statement as an ISO 20022 message |
 //! | `webhooks` | Delivers events, and asks the screening service |
+//! | `core_ledger` | Asks the firm's own ledger about its accounts, if the gateway is only their rail |
+//! | `iso_reason` | ISO 20022's reasons for refusing a payment |
 //! | `reviewer` | Moves along the payments and credits that are held |
 //! | `expiry` | Records that payment requests and holds have expired |
 //! | `treasury` | Takes funding and redemption orders through their steps, at a firm and at an issuer |
@@ -51,6 +53,7 @@ mod card;
 mod certificates;
 mod clock;
 pub mod config;
+mod core_ledger;
 mod database;
 mod door;
 mod error;
@@ -61,6 +64,7 @@ mod forgotten_keys;
 mod giving_up;
 mod http;
 mod intake;
+mod iso_reason;
 mod ivms101;
 mod keys;
 mod metrics;

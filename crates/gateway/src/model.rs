@@ -3,6 +3,7 @@
 //! Amounts are decimal strings such as `"12.50"`, beside their asset's code. Times are milliseconds since 1970.
 
 mod compliance;
+mod core_ledger;
 mod directory;
 mod fields;
 mod merchants;
@@ -21,6 +22,7 @@ use trellis_ledger::Hash;
 use utoipa::ToSchema;
 
 pub use self::compliance::*;
+pub use self::core_ledger::*;
 pub use self::directory::*;
 pub use self::merchants::*;
 pub use self::payout_rows::*;
@@ -719,6 +721,10 @@ pub fn check_text(what: &str, text: &str) -> Result<(), ApiError> {
     check_length(what, text, MAX_TEXT_CHARS)
 }
 
+pub fn check_name(name: &str) -> Result<(), ApiError> {
+    check_length("a name", name, MAX_NAME_CHARS)
+}
+
 fn check_length(what: &str, text: &str, most: usize) -> Result<(), ApiError> {
     if (1..=most).contains(&text.chars().count()) && !text.contains(char::is_control) {
         return Ok(());
@@ -746,7 +752,6 @@ impl CustomerDetails {
             .iter()
             .flatten()
             .try_for_each(|it| check_phone(it))?;
-        let mut names = self.name.iter().flatten();
-        names.try_for_each(|name| check_length("a name", name, MAX_NAME_CHARS))
+        (self.name.iter().flatten()).try_for_each(|name| check_name(name))
     }
 }

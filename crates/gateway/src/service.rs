@@ -19,6 +19,7 @@ use crate::api::{Api, Probe};
 use crate::books::{Books, Owner};
 use crate::certificates::Certificates;
 use crate::config::{Config, read_file};
+use crate::core_ledger::CoreLedger;
 use crate::database::{Database, DatabaseError};
 use crate::door::Door;
 use crate::expiry::end_expired;
@@ -273,7 +274,9 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         let roots = read_roots(config)?;
         let partners = Partners::new(&identity, roots.as_deref(), contacts, books, policy.clone());
         let partners = Arc::new(partners?);
-        let payees = Arc::new(Payees::new(books, part, webhooks, partners.clone()));
+        let core = (config.core.as_ref()).map(|it| CoreLedger::new(it, http));
+        let payees = Payees::new(books, part, webhooks, core.transpose()?, partners.clone());
+        let payees = Arc::new(payees);
         let desk = Arc::new(Desk::new(part, books.clone(), orders.clone())?);
         let authorizer = Authorizer::new(
             books,
@@ -355,6 +358,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         remittances,
         orders,
         firm: config.firm.clone(),
+        pool: config.core.as_ref().map(|it| it.pool.clone()),
         policy: policy.clone(),
         books: books.clone(),
         office: Office::new(books.clone(), Nodes::new(nodes.clone())?),

@@ -3,6 +3,7 @@
 //! Each event arrives at least once, always with the same id, alone or in a batch. Calls start in the order of their events, but many are
 //! under way at once, and one that fails holds up no other.
 
+mod caller;
 mod delivery;
 mod failure;
 mod fates;
@@ -11,22 +12,19 @@ mod round;
 mod signer;
 
 use reqwest::StatusCode;
-use reqwest::header::CONTENT_TYPE;
 use serde::Serialize;
 use sha2::{Digest, Sha256};
-use standardwebhooks::{HEADER_WEBHOOK_ID, HEADER_WEBHOOK_SIGNATURE, HEADER_WEBHOOK_TIMESTAMP};
 
+pub use self::caller::Caller;
 pub use self::delivery::{gateway_name, heed_events, pass_over_events, record_deliveries};
-use self::failure::{Failure, FailureLog};
-use self::signer::Signer;
+pub use self::failure::{Failure, FailureLog};
 use crate::clock::{now_ms, timestamp};
 use crate::http::MAX_BODY_BYTES;
 use crate::model::{Event, Screening};
 use crate::{SetupError, config};
 
 pub struct Webhooks {
-    http: reqwest::Client,
-    signer: Signer,
+    caller: Caller,
     url: String,
     batch_size: Option<usize>,
     screening_url: Option<String>,
@@ -40,12 +38,8 @@ impl Webhooks {
         screening_url: Option<String>,
         http: reqwest::Client,
     ) -> Result<Webhooks, SetupError> {
-        let signer = Signer::new(&config.secret).ok_or_else(|| {
-            SetupError::Config("the webhook's secret must be whsec_ and base64".into())
-        })?;
         Ok(Webhooks {
-            http,
-            signer,
+            caller: Caller::new(http, &config.secret, MAX_BODY_BYTES)?,
             url: config.url.clone(),
             batch_size: config.batch_size,
             screening_url,
@@ -76,7 +70,10 @@ impl Webhooks {
             data,
         };
         let body = serde_json::to_string(&event).expect("an event has only strings for keys");
-        let reply = self.post(self.screening_url.as_ref()?, &id, body).await;
+        let reply = self
+            .caller
+            .post(self.screening_url.as_ref()?, &id, body)
+            .await;
         let answer = reply.and_then(|(status, body)| match status {
             StatusCode::OK => Screening::read(config::without_byte_order_mark(&body))
                 .map_err(|error| Failure::new(format!("its reply is no verdict: {error}"))),
@@ -84,33 +81,5 @@ impl Webhooks {
         });
         let what = "the screening service gave no verdict";
         (answer.inspect_err(|failure| self.failed_questions.note(what, &id, failure))).ok()
-    }
-
-    /// Returns the status of a reply that is a success, and the start of its body.
-    async fn post(
-        &self,
-        url: &str,
-        id: &str,
-        body: String,
-    ) -> Result<(StatusCode, Vec<u8>), Failure> {
-        let seconds = now_ms() / 1_000;
-        let signature = self.signer.sign(id, seconds, &body);
-        let request = self
-            .http
-            .post(url)
-            .header(CONTENT_TYPE, "application/json")
-            .header(HEADER_WEBHOOK_ID, id)
-            .header(HEADER_WEBHOOK_TIMESTAMP, seconds)
-            .header(HEADER_WEBHOOK_SIGNATURE, signature);
-        let mut reply = request.body(body).send().await?;
-        // Read to its end, so that the connection can be used again.
-        let mut start = Vec::new();
-        while let Ok(Some(chunk)) = reply.chunk().await {
-            start.extend(chunk.iter().take(MAX_BODY_BYTES - start.len()));
-        }
-        if !reply.status().is_success() {
-            return Err(Failure::of_reply(&reply));
-        }
-        Ok((reply.status(), start))
     }
 }

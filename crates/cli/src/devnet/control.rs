@@ -50,7 +50,7 @@ async fn list(devnet: &Devnet) -> Result<()> {
         };
         println!("{:<12} {:<24} {state}", node.name, node.api);
     }
-    for gateway in &devnet.gateways {
+    for gateway in devnet.gateways.iter().chain(&devnet.core) {
         let is_running = devnet.file(gateway, "pid").exists();
         let state = if is_running { "running" } else { "stopped" };
         println!("{:<12} {:<24} {state}", gateway.name, gateway.api);

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use trellis_ledger::trust::NetworkFile;
 use trellis_ledger::{Charter, Domain};
 
-use super::gateways;
+use super::gateways::{self, Extras};
 use super::layout::{DevNode, Devnet, MANIFEST, Program};
 use crate::clock::now_ms;
 use crate::files;
@@ -35,7 +35,7 @@ pub fn load_or_found(
     dir: &Path,
     network: Option<&Path>,
     port: Option<u16>,
-    with_gateways: bool,
+    extras: Extras,
 ) -> Result<Devnet> {
     let text = network.map(files::read_text).transpose()?;
     if dir.join(MANIFEST).exists() {
@@ -45,6 +45,11 @@ pub fn load_or_found(
         ensure!(
             is_same,
             "{} holds a devnet of another network file; delete it, or pass another --dir",
+            dir.display()
+        );
+        ensure!(
+            extras != Extras::Rail || devnet.core.is_some(),
+            "{} holds a devnet that was founded without --rail; delete it, or pass another --dir",
             dir.display()
         );
         return Ok(devnet);
@@ -63,7 +68,7 @@ pub fn load_or_found(
         draft.path(),
         text.as_deref().unwrap_or(DEFAULT_NETWORK),
         port,
-        with_gateways,
+        extras,
     )?;
     for name in [
         "admin",
@@ -78,11 +83,10 @@ pub fn load_or_found(
     Devnet::load(dir)
 }
 
-fn found_in(dir: &Path, text: &str, port: Option<u16>, with_gateways: bool) -> Result<()> {
+fn found_in(dir: &Path, text: &str, port: Option<u16>, extras: Extras) -> Result<()> {
     let network = NetworkFile::parse(text)?;
     let (entries, mut keys) = (network.nodes(), BTreeMap::new());
-    let gateway_ports = if with_gateways { gateways::PORTS } else { 0 };
-    let ports = free_ports(port, 2 * entries.len() + gateway_ports)?;
+    let ports = free_ports(port, 2 * entries.len() + extras.ports())?;
     let (api, peers) = (
         |number: usize| ports[2 * number],
         |number: usize| ports[2 * number + 1],
@@ -121,6 +125,7 @@ fn found_in(dir: &Path, text: &str, port: Option<u16>, with_gateways: bool) -> R
         described_by: DESCRIPTION.hash(text.as_bytes()),
         nodes,
         gateways: Vec::new(),
+        core: None,
     };
     let file = terms(network.charter.clone(), &devnet.wallet().keyring())?.assemble(map.firms)?;
     if let Some(why) = file.objection(PROOF_TIME) {
@@ -138,8 +143,8 @@ fn found_in(dir: &Path, text: &str, port: Option<u16>, with_gateways: bool) -> R
         found(&devnet.file(node, ""), &config, &file)?;
     }
     files::make_folder(&dir.join("gateways"))?;
-    if with_gateways {
-        devnet.gateways = gateways::found(&devnet, &ports[2 * entries.len()..])?;
+    if extras != Extras::None {
+        gateways::found(&mut devnet, extras, &ports[2 * entries.len()..])?;
     }
     devnet
         .wallet()

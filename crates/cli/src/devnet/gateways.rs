@@ -1,5 +1,5 @@
-//! A devnet's gateways: a sender's firm, a payee's firm and an exchange desk, each with one customer. They deal with any other
-//! gateway that publishes its URLs.
+//! A devnet's gateways: a sender's firm, a payee's firm and an exchange desk, each with one customer, and on request
+//! a firm that is only a rail. They deal with any other gateway that publishes its URLs.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -11,15 +11,35 @@ use trellis_client::{Client, ClientOptions};
 use trellis_gateway::config::{CERTIFICATE, Config, DealWith, Remittances, Scope, Token};
 use trellis_gateway::{CustomerDetails, Operator};
 
-use super::layout::{DevNode, Devnet, POLL, Program};
+use super::layout::{DevNode, Devnet, POLL, Program, TOKEN};
+use super::rail;
 use crate::wallet::{self, PayArgs};
 use crate::{files, gateway};
 
-/// One for each firm's own API, and one for its partners.
-pub const PORTS: usize = 2 * CUSTOMERS.len();
-/// No secret: the gateways listen on loopback, and the money is play money.
-const TOKEN: &str = "devnet";
 const CERTIFICATE_DAYS: u32 = 3_650;
+
+/// What a new devnet has beside its nodes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Extras {
+    None,
+    Gateways,
+    Rail,
+}
+
+impl Extras {
+    fn gateways(self) -> usize {
+        match self {
+            Extras::None => 0,
+            Extras::Gateways => RAIL,
+            Extras::Rail => RAIL + 1,
+        }
+    }
+
+    /// One for each firm's own API and one for its partners, and then the core's.
+    pub fn ports(self) -> usize {
+        2 * self.gateways() + usize::from(self == Extras::Rail)
+    }
+}
 
 struct Customer {
     id: &'static str,
@@ -29,8 +49,8 @@ struct Customer {
     funds: Option<[&'static str; 2]>,
 }
 
-/// Of the network's first three firms, in order.
-const CUSTOMERS: [Customer; 3] = [
+/// Of the network's first firms, in order.
+const CUSTOMERS: [Customer; 4] = [
     Customer {
         id: "maria",
         name: "Maria Lopez",
@@ -49,26 +69,34 @@ const CUSTOMERS: [Customer; 3] = [
         phone: None,
         funds: Some(["13000000", "KES"]),
     },
+    Customer {
+        id: rail::POOL,
+        name: "The pool",
+        phone: None,
+        funds: None,
+    },
 ];
-/// Of the first two.
-const PHONE_PREFIXES: [&str; 2] = ["+1", "+254"];
+const PHONE_PREFIXES: [Option<&str>; 4] = [Some("+1"), Some("+254"), None, Some("+255")];
 const DESK: usize = 2;
+const RAIL: usize = 3;
 /// 129.25, in billionths.
 const SHILLINGS_A_DOLLAR: u64 = 129_250_000_000;
 
 /// Makes the gateways' folders.
-pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
+pub fn found(devnet: &mut Devnet, extras: Extras, ports: &[SocketAddr]) -> Result<()> {
     let firms = Vec::from_iter(
         devnet
             .nodes
             .chunk_by(|left, right| left.firm == right.firm)
-            .take(CUSTOMERS.len()),
+            .take(extras.gateways()),
     );
     ensure!(
-        firms.len() == CUSTOMERS.len(),
-        "a devnet's gateways need a network of at least three firms"
+        firms.len() == extras.gateways(),
+        "a devnet's gateways need a network of at least three firms, and four with --rail"
     );
-    let ports: &[[SocketAddr; 2]] = ports.as_chunks().0;
+    let (ports, for_core) = ports.as_chunks::<2>();
+    let core = (for_core.first()).map(|port| rail::found(devnet, &firms[RAIL][0].firm, *port));
+    let core = core.transpose()?;
     let partner = |(nodes, [_, port]): (&&[DevNode], &[SocketAddr; 2])| {
         (nodes[0].firm.clone(), vec![format!("http://{port}")])
     };
@@ -85,6 +113,7 @@ pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
         let config = Config {
             tokens: vec![Token::new("devnet", TOKEN, &Scope::ALL)],
             compliance: Some(Default::default()),
+            core: core.as_ref().filter(|_| place == RAIL).map(rail::settings),
             remittances: Some(Remittances {
                 listen: *for_partners,
                 certificate_file: CERTIFICATE.into(),
@@ -92,8 +121,7 @@ pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
                 required_details: vec!["originator".into()],
                 limits: Default::default(),
                 phone_prefixes: Vec::from_iter(
-                    PHONE_PREFIXES
-                        .get(place)
+                    PHONE_PREFIXES[place]
                         .map(|it| it.to_string().try_into())
                         .transpose()?,
                 ),
@@ -132,7 +160,8 @@ pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
         })?;
         gateways.push(process);
     }
-    Ok(gateways)
+    (devnet.gateways, devnet.core) = (gateways, core);
+    Ok(())
 }
 
 /// Gives each gateway its customer and that customer's money, once, and waits until it can be spent.
@@ -197,10 +226,10 @@ async fn add_customer(
 }
 
 pub fn suggest(devnet: &Devnet) {
-    let [sender, payee, _] = &devnet.gateways[..] else {
+    let [sender, payee, ..] = &devnet.gateways[..] else {
         return;
     };
-    let ([from, to, _], firm, api) = (&CUSTOMERS, &payee.firm, &sender.api);
+    let ([from, to, ..], firm, api) = (&CUSTOMERS, &payee.firm, &sender.api);
     println!(
         r#"
 Send dollars to a phone number at another firm, in shillings:

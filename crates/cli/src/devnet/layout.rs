@@ -14,6 +14,8 @@ use crate::wallet::Home;
 
 pub const POLL: Duration = Duration::from_millis(100);
 pub const MANIFEST: &str = "devnet.json";
+/// No secret: the gateways listen on loopback, and the money is play money.
+pub const TOKEN: &str = "devnet";
 
 #[derive(Serialize, Deserialize)]
 pub struct Devnet {
@@ -25,9 +27,12 @@ pub struct Devnet {
     pub nodes: Vec<DevNode>,
     #[serde(default)]
     pub gateways: Vec<DevNode>,
+    /// That of the firm which uses its gateway as only a rail.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub core: Option<DevNode>,
 }
 
-/// A node or a gateway.
+/// A node, a gateway or a core ledger.
 #[derive(Serialize, Deserialize)]
 pub struct DevNode {
     pub name: String,
@@ -43,6 +48,7 @@ pub enum Program {
     #[default]
     Node,
     Gateway,
+    Core,
 }
 
 impl Devnet {
@@ -71,13 +77,13 @@ impl Devnet {
     pub fn file(&self, node: &DevNode, name: &str) -> PathBuf {
         let folder = match node.program {
             Program::Node => "nodes",
-            Program::Gateway => "gateways",
+            Program::Gateway | Program::Core => "gateways",
         };
         self.dir.join(folder).join(&node.name).join(name)
     }
 
     pub fn processes(&self) -> impl Iterator<Item = &DevNode> {
-        self.nodes.iter().chain(&self.gateways)
+        self.nodes.iter().chain(&self.gateways).chain(&self.core)
     }
 }
 

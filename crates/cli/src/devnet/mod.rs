@@ -15,6 +15,7 @@ mod control;
 mod founding;
 mod gateways;
 mod layout;
+mod rail;
 mod supervisor;
 
 use std::path::PathBuf;
@@ -26,6 +27,7 @@ use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 use trellis_client::Client;
 
+use self::gateways::Extras;
 use self::layout::{Devnet, POLL};
 use self::supervisor::Supervisor;
 use crate::remote::block_on;
@@ -52,6 +54,9 @@ pub struct Args {
     /// Give a new devnet's first three firms gateways, on six more ports [default: only without --network]
     #[arg(long)]
     gateways: bool,
+    /// Also give its fourth firm a gateway, as only the rail of the example core ledger, which needs python3
+    #[arg(long)]
+    rail: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -59,9 +64,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return block_on(control::run(&Devnet::load(&args.dir)?, command));
     }
     let _lock = layout::lock(&args.dir)?;
-    let with_gateways = args.gateways || args.network.is_none();
-    let devnet =
-        founding::load_or_found(&args.dir, args.network.as_deref(), args.port, with_gateways)?;
+    let extras = match (args.rail, args.gateways || args.network.is_none()) {
+        (true, _) => Extras::Rail,
+        (false, true) => Extras::Gateways,
+        (false, false) => Extras::None,
+    };
+    let devnet = founding::load_or_found(&args.dir, args.network.as_deref(), args.port, extras)?;
     // Setting gateways up posts ledgers, which takes a runtime with several threads.
     tokio::runtime::Runtime::new()?.block_on(async {
         let (mut interrupt, mut terminate) = (
@@ -102,6 +110,7 @@ async fn serve(
         died = supervisor.until_a_node_dies() => anyhow::bail!("{}", died?),
     }
     gateways::suggest(devnet);
+    rail::suggest(devnet);
     suggest(devnet);
     let mut time_is_up = std::pin::pin!(tokio::time::sleep(
         run_for.map_or(Duration::MAX, Duration::from_secs)

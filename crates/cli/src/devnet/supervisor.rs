@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 
 use super::layout::{DevNode, Devnet, POLL, Program};
+use super::rail;
 use crate::files;
 use crate::founding::init::CONFIG;
 
@@ -74,23 +75,30 @@ fn spawn(devnet: &Devnet, node: &DevNode) -> Result<Child> {
         .create(true)
         .append(true)
         .open(devnet.file(node, "log"))?;
-    let mut command = Command::new(std::env::current_exe()?);
-    let (program, config) = match node.program {
-        Program::Node => ("node", CONFIG),
-        Program::Gateway => ("gateway", crate::gateway::CONFIG),
+    let own = |program: &str, config: &str| {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args([program, "--stop-with-stdin"]);
+        command.arg(devnet.file(node, config));
+        anyhow::Ok(command)
     };
-    command
-        .args([program, "--stop-with-stdin"])
-        .arg(devnet.file(node, config));
+    let mut command = match node.program {
+        Program::Node => own("node", CONFIG)?,
+        Program::Gateway => own("gateway", crate::gateway::CONFIG)?,
+        Program::Core => rail::command(devnet, node)?,
+    };
     // In a group of its own, a node hears of Ctrl-C from this process alone.
     command
         .stdin(Stdio::piped())
         .stdout(Stdio::null())
         .stderr(log)
         .process_group(0);
-    let child = command
-        .spawn()
-        .with_context(|| format!("cannot start {}", node.name))?;
+    let child = command.spawn().with_context(|| {
+        format!(
+            "cannot start {} with {:?}",
+            node.name,
+            command.get_program()
+        )
+    })?;
     files::write_text(&devnet.file(node, "pid"), &child.id().to_string())?;
     Ok(child)
 }

@@ -5,14 +5,16 @@ use utoipa::ToSchema;
 use utoipa::openapi::{Components, OpenApi, Paths};
 
 use crate::model::{
-    ControlsEvent, Entry, FreezeEvent, Hold, PartnerEvent, Payment, Payout, Proposal,
-    RemittanceProposal, RequestToPay, Review, Screening, Threshold, TreasuryOrder, TreasuryStatus,
+    CORE_QUESTIONS, ControlsEvent, CoreAnswers, CoreQuestion, Entry, FreezeEvent, Hold,
+    PartnerEvent, Payment, Payout, Proposal, RemittanceProposal, RequestToPay, Review, Screening,
+    Threshold, TreasuryOrder, TreasuryStatus,
 };
 
 const WEBHOOK: &str =
     "Posted to the `url` under `[webhook]`, at least once. Tell a copy by the header `webhook-id`.";
 const BATCH: &str = "Posted in place of the events in it, if `[webhook]` has a `batch_size`.";
 const QUESTION: &str = "Posted to the `screening_url` under `[compliance]`.";
+const CORE: &str = "Posted to the `url` under `[core]`, which has 1 s to answer.";
 
 pub fn declare(document: &mut OpenApi) {
     let all = document.components.get_or_insert_default();
@@ -88,6 +90,8 @@ pub fn declare(document: &mut OpenApi) {
     let taken =
         json!({ "2XX": { "description": "It is taken. After any other reply it is sent again" } });
     let verdict = json!({ "200": { "description": "The verdict", "content": in_json(schema::<Screening>(all)) } });
+    let for_core = json!({ "type": "array", "items": schema::<CoreQuestion>(all) });
+    let answers = json!({ "200": { "description": "The answers", "content": in_json(schema::<CoreAnswers>(all)) } });
     let mut calls = Paths::new();
     let mut add = |kind: &str, data: &Value, description: &str, responses: &Value| {
         let headers = ["webhook-id", "webhook-timestamp", "webhook-signature"]
@@ -111,6 +115,7 @@ pub fn declare(document: &mut OpenApi) {
                 .for_each(|kind| add(kind, data, description, responses));
         }
     }
+    add(CORE_QUESTIONS, &for_core, CORE, &answers);
     let batched = Vec::from_iter(
         events
             .iter()

@@ -38,6 +38,7 @@ mod remittances;
 mod repeats;
 mod review_pages;
 mod state;
+mod statement;
 mod treasury;
 mod treasury_pages;
 
@@ -90,6 +91,7 @@ fn documented() -> Routes {
         .merge(treasury::routes())
         .merge(compliance::routes())
         .merge(records::routes())
+        .merge(statement::routes())
         .merge(office::routes())
         .merge(remittances::routes())
         .merge(directory::routes())

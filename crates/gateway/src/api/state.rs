@@ -29,6 +29,8 @@ use crate::typed::trimmed;
 
 pub struct Api {
     pub firm: String,
+    /// That of its `[core]`.
+    pub pool: Option<String>,
     pub policy: InForce,
     pub door: Arc<Door>,
     pub books: Arc<Books>,

@@ -24,26 +24,26 @@ read_as!(text: EntryKind);
 #[derive(sqlx::FromRow)]
 pub(super) struct EntryRow {
     customer: String,
-    account: Option<String>,
+    pub account: Option<String>,
     #[sqlx(try_from = "Cell")]
-    ledger: u64,
+    pub ledger: u64,
     #[sqlx(try_from = "Cell")]
-    place: u32,
+    pub place: u32,
     #[sqlx(try_from = "Cell")]
-    asset: AssetId,
+    pub asset: AssetId,
     #[sqlx(try_from = "Cell")]
     pub amount: i128,
     #[sqlx(try_from = "Cell")]
-    kind: EntryKind,
+    pub kind: EntryKind,
     #[sqlx(try_from = "Cell")]
-    close_time_ms: u64,
+    pub close_time_ms: u64,
     #[sqlx(try_from = "Cell")]
-    ledger_payment: Hash,
-    payment: Option<String>,
+    pub ledger_payment: Hash,
+    pub payment: Option<String>,
     review: Option<String>,
     counterparty: Option<String>,
-    firm: Option<String>,
-    reference: String,
+    pub firm: Option<String>,
+    pub reference: String,
 }
 
 /// Which remittances come with their details and their parties.
@@ -97,7 +97,7 @@ impl EntryRow {
         })
     }
 
-    fn cursor(&self) -> String {
+    pub(super) fn cursor(&self) -> String {
         format!("{}-{}-{}", self.ledger, self.place, self.asset)
     }
 

@@ -60,6 +60,7 @@ mod review_ids;
 mod review_queue;
 mod reviews;
 mod rows;
+mod running_statement;
 mod save;
 mod saving;
 mod search;

@@ -55,19 +55,16 @@ impl Orders {
     }
 
     pub async fn show_refusal(&self, refusal: &Refusal) -> Reply<ApiError> {
-        let mut error = ApiError {
-            unpaid: true,
-            ..refusal.reason.into()
-        };
-        if let Some(hash) = refusal.details {
-            error.message = self
-                .books
-                .details(hash)
-                .await?
-                .shown()
-                .unwrap_or(error.message);
+        let mut error = ApiError::from(refusal.reason);
+        if let Some(hash) = refusal.details
+            && let Some(message) = self.books.details(hash).await?.shown()
+        {
+            error = error.code.because(message);
         }
-        Ok(error)
+        Ok(ApiError {
+            unpaid: true,
+            ..error
+        })
     }
 
     async fn show(&self, answered: &Answered, told: Option<Particulars>) -> Reply<Payment> {

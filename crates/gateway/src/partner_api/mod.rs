@@ -6,6 +6,7 @@ mod authorizer;
 mod beneficiaries;
 mod desk;
 mod guesses;
+mod holders;
 mod issuer;
 mod naming;
 mod payee;
@@ -270,9 +271,12 @@ impl PartnerServer {
             Question::LookUp { payee, sender } => {
                 boxed(async move { payees.look_up(firm, &payee, sender).await })
             }
-            Question::Find { phone, sender } => {
-                boxed(async move { payees.naming.find(firm, &phone, sender).await })
-            }
+            Question::Find { phone, sender } => boxed(async move {
+                payees
+                    .naming
+                    .find(&payees.holders, firm, &phone, sender)
+                    .await
+            }),
             Question::Scan(request) => boxed(payees.scan(firm, Id(request))),
             Question::Reserve => boxed(async { self.issuer.reserve() }),
             Question::Treasury(notice) => {

@@ -10,12 +10,13 @@ use trellis_books::DAY_MS;
 use trellis_books::records::Reason;
 
 use super::guesses::Guesses;
-use crate::books::{Books, Draw, Drawn, Known, Ration, Told};
+use super::holders::{Found, Holder, Holders};
+use crate::books::{Books, Draw, Drawn, Ration, Told};
 use crate::clock::now_ms;
 use crate::config::{DailyLimit, Remittances};
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::ivms101::Person;
-use crate::model::{PayeeToken, id_or_phone, is_phone};
+use crate::model::{Customer, PayeeToken, id_or_phone, is_phone};
 use crate::partners::{ByPartner, Match};
 use crate::phone_prefix::PhonePrefix;
 use crate::policy::InForce;
@@ -58,6 +59,7 @@ impl Naming {
     /// A customer who takes no remittances is as if absent.
     pub async fn find(
         &self,
+        holders: &Holders,
         firm: &str,
         phone: &str,
         sender: Option<String>,
@@ -67,7 +69,7 @@ impl Naming {
             return Ok(None);
         }
         // A number that is in doubt counts too, or a restore would let a partner try numbers for nothing.
-        let found = self.match_for(firm, phone).await;
+        let found = self.match_for(holders, firm, phone, &sender).await;
         let told = found.iter().flatten().next().map(|(customer, it)| Told {
             id: it.token.as_str().into(),
             customer: customer.clone(),
@@ -85,26 +87,29 @@ impl Naming {
         Ok(Some(found))
     }
 
-    /// Counts a look-up of the id or number `payee`, under which the books have `known`. Gives the token, if that is a customer.
+    /// Counts a look-up of the id or number `payee`. Gives the token, if anyone was `found` under that.
     pub async fn count_look_up(
         &self,
         firm: &str,
         payee: &str,
-        known: &Known,
+        found: &Found,
         sender: Option<String>,
     ) -> Reply<Option<PayeeToken>> {
-        let token = self.token(firm, payee, known)?;
-        let told = known
-            .row
-            .as_ref()
-            .zip(token.as_ref())
-            .map(|(row, token)| Told {
-                id: token.as_str().into(),
-                customer: row.profile.id.to_string(),
-            });
+        let customer = found.as_ref().ok().map(|it| &it.customer);
+        let token = customer.map(|it| self.token(firm, payee, it)).transpose()?;
+        let told = customer.zip(token.as_ref()).map(|(customer, token)| Told {
+            id: token.as_str().into(),
+            customer: customer.id.clone(),
+        });
         let answer = told.map_or(Drawn::Free, Drawn::Customer);
         self.draw_look_up(firm, Draw { answer, sender }).await?;
         Ok(token)
+    }
+
+    /// Fails if `firm` may look up nobody new. It uses nothing up.
+    pub async fn check_room(&self, firm: &str, sender: &Option<String>) -> Reply<()> {
+        let (answer, sender) = (Drawn::Free, sender.clone());
+        self.draw_look_up(firm, Draw { answer, sender }).await
     }
 
     async fn draw_look_up(&self, firm: &str, draw: Draw) -> Reply<()> {
@@ -117,14 +122,21 @@ impl Naming {
     }
 
     /// With the customer's id.
-    async fn match_for(&self, firm: &str, phone: &str) -> Reply<Option<(String, Match)>> {
-        let known = self.books.known(&id_or_phone(phone)?).await?;
-        let token = self.token(firm, phone, &known)?;
-        let row = (known.row).filter(|it| it.profile.accepts_remittances && !it.controls.blocked);
-        let masked_name = known.contact.name.map(|it| masked(&it));
-        Ok(row
-            .zip(token)
-            .map(|(row, token)| (row.profile.id.to_string(), Match { masked_name, token })))
+    async fn match_for(
+        &self,
+        holders: &Holders,
+        firm: &str,
+        phone: &str,
+        sender: &Option<String>,
+    ) -> Reply<Option<(String, Match)>> {
+        let found = holders.find(firm, phone, || self.check_room(firm, sender), None);
+        let Ok(holder) = found.await? else {
+            return Ok(None);
+        };
+        let token = self.token(firm, phone, &holder.customer)?;
+        let masked_name = holder.customer.name.as_deref().map(masked);
+        let found = (holder.customer.id, Match { masked_name, token });
+        Ok(holder.takes_remittances.then_some(found))
     }
 
     /// The error is the same whether somebody else has the number or nobody, so a false token finds nothing out.
@@ -132,30 +144,29 @@ impl Naming {
         &self,
         firm: &str,
         phone: &str,
-        known: &Known,
+        found: &Found,
         given: &PayeeToken,
     ) -> Reply<()> {
         // Comparing hashes keeps the time taken from telling how much of a guess was right.
         let blind = |it: &PayeeToken| self.books.keys().tag("comparison", it.as_str().as_bytes());
-        match self.token(firm, phone, known)?.as_ref().map(blind) == Some(blind(given)) {
-            true => Ok(()),
-            false => Err(Reason::PayeeChanged.into()),
+        match found {
+            Ok(Holder { customer, .. })
+                if blind(&self.token(firm, phone, customer)?) == blind(given) =>
+            {
+                Ok(())
+            }
+            _ => Err(Reason::PayeeChanged.into()),
         }
     }
 
     /// It covers the name, since a firm whose ids are phone numbers gives a number's next owner the same id.
-    fn token(&self, firm: &str, phone: &str, known: &Known) -> Reply<Option<PayeeToken>> {
-        let Some(row) = &known.row else {
-            return Ok(None);
-        };
-        let contact = &known.contact;
-        if contact.name_lost {
+    fn token(&self, firm: &str, phone: &str, customer: &Customer) -> Reply<PayeeToken> {
+        if customer.name_lost {
             return Err(ApiError::phone_in_doubt());
         }
-        let subject =
-            trellis_ledger::encode(&(firm, phone, row.profile.id.as_str(), &contact.name));
+        let subject = trellis_ledger::encode(&(firm, phone, customer.id.as_str(), &customer.name));
         let token = self.books.keys().id("payee", "payee token", &subject);
-        Ok(Some(token.try_into().expect("it has a token's form")))
+        Ok(token.try_into().expect("it has a token's form"))
     }
 
     /// Whether `firm` may hear whole names before it has paid.

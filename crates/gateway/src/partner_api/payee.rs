@@ -8,19 +8,19 @@ use serde_json::{Value, json};
 use trellis_books::records::{Credit, Source};
 use trellis_books::{Id, Premise};
 
+use super::holders::{Found, Holders, Offering};
 use super::naming::Naming;
 use super::present::Present;
 use super::refunds::Refunds;
-use crate::books::{
-    Admission, Asker, Books, Inquiries, Inquiry, InquiryRow, Known, OfferRow, Offers, show_customer,
-};
-use crate::clock::now_ms;
+use crate::books::{Admission, Asker, Books, Inquiries, Inquiry, InquiryRow, OfferRow, Offers};
+use crate::clock::{millis, now_ms};
 use crate::config::Remittances;
+use crate::core_ledger::{CoreLedger, SETTLING_TIME};
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::ivms101::{Person, WITHHELD};
 use crate::model::{
-    Customer, IntentKind, Particulars, Payee, RemittanceProposal, ScannedRequest, Verdict,
-    id_or_phone, is_phone, to_text,
+    CoreOffer, Customer, IntentKind, Particulars, Payee, PayeeToken, RemittanceProposal,
+    RequestToPayStatus, ScannedRequest, Verdict, id_or_phone, is_phone, to_text,
 };
 
 use crate::partners::{Announcement, ByPartner, Partners, Path};
@@ -35,6 +35,7 @@ pub struct Payees {
     refunds: Refunds,
     offers: Offers,
     pub(super) naming: Naming,
+    pub(super) holders: Holders,
     /// The last minute in which it warned of a partner that asks about too many.
     warned: AtomicU64,
 }
@@ -68,6 +69,7 @@ impl Payees {
         books: &Arc<Books>,
         settings: &Remittances,
         webhooks: Option<Arc<Webhooks>>,
+        core: Option<CoreLedger>,
         partners: Arc<Partners>,
     ) -> Payees {
         let (keeper, limits) = (books.clone(), settings.limits.clone());
@@ -84,6 +86,10 @@ impl Payees {
             },
             offers: Offers::new(books),
             naming,
+            holders: Holders {
+                books: books.clone(),
+                core,
+            },
             warned: AtomicU64::new(0),
         }
     }
@@ -99,15 +105,22 @@ impl Payees {
         sender: Option<String>,
     ) -> Reply<Payee> {
         sender.as_deref().map(id_or_phone).transpose()?;
-        let (naming, known) = (&self.naming, self.books.known(&id_or_phone(payee)?).await?);
-        let token = naming.count_look_up(firm, payee, &known, sender.clone());
-        let payee_token = token.await?.filter(|_| is_phone(payee));
         let asker = Asker {
             sender,
             ..Asker::default()
         };
+        let naming = &self.naming;
+        let has_room = || async {
+            let look_ups = naming.check_room(firm, &asker.sender);
+            tokio::try_join!(look_ups, self.check_room(firm, payee, &asker)).map(drop)
+        };
+        let found = self.holders.find(firm, payee, has_room, None).await?;
+        let token = naming.count_look_up(firm, payee, &found, asker.sender.clone());
+        let payee_token = token.await?.filter(|_| is_phone(payee));
         let disclosure = &mut Disclosure::default();
-        let found = self.find(firm, payee, known, None, asker, disclosure).await;
+        let found = self
+            .admit(firm, payee, found, None, asker, disclosure)
+            .await;
         self.record(firm, disclosure, None).await?;
         let (Customer { id, name, .. }, _) = found?;
         let is_whole = name.is_some() && naming.may_name_unpaid(firm, &id).await?;
@@ -122,10 +135,16 @@ impl Payees {
     pub(super) async fn scan(&self, firm: &str, request: Id) -> Reply<ScannedRequest> {
         // An issuer asks this each second of a funding that it has been told of.
         let funding = self.books.treasury_order(request).await?;
-        if funding.is_none_or(|it| it.partner.as_str() != firm) {
-            self.payee_of(firm, request).await?;
+        if funding.is_some_and(|it| it.partner.as_str() == firm) {
+            return self.books.scan(request).await;
         }
-        self.books.scan(request).await
+        let mut payee = self.payee_of(firm, request).await?;
+        let mut scanned = self.books.scan(request).await?;
+        if scanned.status == RequestToPayStatus::Open && scanned.name.is_none() {
+            self.holders.name_account(firm, &mut payee, None).await?;
+            scanned.name = payee.name;
+        }
+        Ok(scanned)
     }
 
     async fn payee_of(&self, firm: &str, request: Id) -> Reply<Customer> {
@@ -209,6 +228,16 @@ impl Payees {
         let (assets, senders_id) = (self.books.assets(), Id(announcement.id));
         announcement.check()?;
         let (money, mut request) = (path.received, None);
+        let settle_by_ms = now_ms() + millis(SETTLING_TIME);
+        let for_core = || CoreOffer {
+            amount: assets.format(money.asset, money.units),
+            asset: assets.code(money.asset),
+            reference: reference.to_string(),
+            settle_by_ms,
+            originator: announcement.originator.clone(),
+            details: announcement.details.clone(),
+            payment_request: announcement.is_request.then(|| announcement.payee.clone()),
+        };
         let (source, (customer, premise)) = if announcement.is_refund {
             let found = (self.refunds).find_sender(firm, &announcement.payee, path, present);
             let (of, part, sender) = Box::pin(found).await?;
@@ -225,25 +254,15 @@ impl Payees {
                 .read(&announcement.payee)
                 .map_err(as_unknown_payee)?;
             request = Some(id);
-
-            (
-                Source::Remittance { senders_id },
-                (Box::pin(self.payee_of(firm, id)).await?, None),
-            )
+            let mut payee = Box::pin(self.payee_of(firm, id)).await?;
+            Box::pin(self.holders.name_account(firm, &mut payee, Some(&for_core))).await?;
+            (Source::Remittance { senders_id }, (payee, None))
         } else {
-            let asker = Asker {
-                is_offer: true,
-                is_payout: announcement.is_payout,
-                sender: announcement.sender.clone(),
-            };
-            let payee = &announcement.payee;
-            let known = self.books.known_lately(&id_or_phone(payee)?).await?;
-            (
-                Source::Remittance { senders_id },
-                self.find(firm, payee, known, Some(announcement), asker, disclosure)
-                    .await?,
-            )
+            let found = self.find(firm, announcement, &for_core, disclosure);
+            (Source::Remittance { senders_id }, found.await?)
         };
+        let party = customer.party()?;
+        let has_cores_word = party.account().is_some() && !announcement.is_refund;
         let pseudonym = self.books.keys().pseudonym(firm, &customer.id);
         let mut known = Person::of_customer(&pseudonym, customer.known_name()?);
         let mut particulars = announcement.particulars(known.clone());
@@ -268,7 +287,11 @@ impl Payees {
                 })
             };
             self.check_details(announcement)?;
-            if let Some(webhooks) = self.webhooks.as_ref().filter(|it| it.screens()) {
+            if let Some(webhooks) = self
+                .webhooks
+                .as_ref()
+                .filter(|it| it.screens() && !has_cores_word)
+            {
                 // The service may take seconds, for which the inquiry must count.
                 let recorded = self.record(firm, disclosure, None);
                 let screened = screen(webhooks, reference, proposal());
@@ -289,7 +312,7 @@ impl Payees {
         Ok(Welcome {
             as_of: customer.as_of,
             credit: Credit {
-                customer: customer.party()?,
+                customer: party,
                 money: money.into(),
                 firm: to_text("the firm", firm)?,
                 source,
@@ -299,7 +322,7 @@ impl Payees {
             particulars,
             described: known.filter(|_| announcement.beneficiary.is_none()),
             premise,
-            settle_by_ms: None,
+            settle_by_ms: has_cores_word.then_some(settle_by_ms),
             disclosure: std::mem::take(disclosure),
         })
     }
@@ -314,66 +337,114 @@ impl Payees {
         }
     }
 
+    /// The payee of a remittance.
     async fn find(
         &self,
         firm: &str,
+        announcement: &Announcement,
+        for_core: Offering<'_>,
+        disclosure: &mut Disclosure,
+    ) -> Reply<(Customer, Option<Premise>)> {
+        let (payee, token) = (&announcement.payee, announcement.payee_token.as_ref());
+        let asker = Asker {
+            is_offer: true,
+            is_payout: announcement.is_payout,
+            only_checks: false,
+            sender: announcement.sender.clone(),
+        };
+        let has_room = || async {
+            match token {
+                Some(_) => Ok(()),
+                None => self.check_room(firm, payee, &asker).await,
+            }
+        };
+        let found = self
+            .holders
+            .find(firm, payee, has_room, Some(for_core))
+            .await?;
+        match (token, &found) {
+            (Some(token), Err(refusal)) if refusal.code == ErrorCode::Declined => {
+                Box::pin(self.check_token_anew(firm, payee, token)).await?;
+                return Err(refusal.clone());
+            }
+            (Some(token), _) => self.naming.check_token(firm, payee, &found, token)?,
+            (None, _) => {}
+        }
+        (self.admit(firm, payee, found, Some(announcement), asker, disclosure)).await
+    }
+
+    /// The core's no names nobody. It shows that somebody has the number, so a false token must not hear it.
+    async fn check_token_anew(&self, firm: &str, payee: &str, token: &PayeeToken) -> Reply<()> {
+        let found = self.holders.find(firm, payee, || async { Ok(()) }, None);
+        self.naming.check_token(firm, payee, &found.await?, token)
+    }
+
+    /// A partner that may hear no answer must not keep the core busy.
+    async fn check_room(&self, firm: &str, payee: &str, asker: &Asker) -> Reply<()> {
+        let admission = self.inquiries.of(firm).check(payee, asker.clone()).await?;
+        self.heed(firm, admission, asker.is_payout)
+    }
+
+    fn heed(&self, firm: &str, admission: Admission, is_payout: bool) -> Reply<()> {
+        let limit = match is_payout {
+            true => "unpaid_payout_payees_per_day",
+            false => "unpaid_payees_per_day",
+        };
+        match admission {
+            Admission::Admitted => Ok(()),
+            Admission::Later => {
+                Err(ErrorCode::TryLater.because("this firm has too many offers under way"))
+            }
+            Admission::Refused => {
+                let minute = now_ms() / 60_000;
+                if self.warned.swap(minute, Ordering::Relaxed) != minute {
+                    tracing::warn!(
+                        firm,
+                        "a partner or one of its senders has reached {limit}; see the view `disclosures`"
+                    );
+                }
+                Err(ErrorCode::TooManyLookUps.because(format!(
+                    "this sender or this firm has named too many payees that were not paid; wait for up to a day, or ask it to raise {limit}")))
+            }
+        }
+    }
+
+    /// Counts the question, and only then says what was `found`. Any token has been checked.
+    async fn admit(
+        &self,
+        firm: &str,
         payee: &str,
-        known: Known,
+        found: Found,
         announcement: Option<&Announcement>,
         asker: Asker,
         disclosure: &mut Disclosure,
     ) -> Reply<(Customer, Option<Premise>)> {
-        let inquiries = self.inquiries.of(firm);
-        let token = announcement.and_then(|it| it.payee_token.as_ref());
-        if let Some(token) = token {
-            self.naming.check_token(firm, payee, &known, token)?;
-        }
         let inquiry = Inquiry {
             payee: payee.into(),
-            customer: known.row.as_ref().map(|row| row.profile.id.to_string()),
+            customer: found.as_ref().ok().map(|it| it.customer.id.clone()),
         };
         let detail = self.books.has_compliance().then(|| json!(inquiry));
-        let limit = match asker.is_payout {
-            true => "unpaid_payout_payees_per_day",
-            false => "unpaid_payees_per_day",
-        };
-        let (admission, row) = inquiries.admit(inquiry, asker).await?;
+        let is_payout = asker.is_payout;
+        let (admission, row) = self.inquiries.of(firm).admit(inquiry, asker).await?;
         // The look-up that gave a token has been counted, and has shown that this is a customer.
-        if admission == Admission::Later {
-            return Err(ErrorCode::TryLater.because("this firm has too many offers under way"));
-        } else if admission == Admission::Refused && token.is_none() {
-            let minute = now_ms() / 60_000;
-            if self.warned.swap(minute, Ordering::Relaxed) != minute {
-                tracing::warn!(
-                    firm,
-                    "a partner or one of its senders has reached {limit}; see the view `disclosures`"
-                );
-            }
-            return Err(ErrorCode::TooManyLookUps.because(format!(
-                "this sender or this firm has named too many payees that were not paid; wait for up to a day, or ask it to raise {limit}")));
+        if admission != Admission::Refused || announcement.is_none_or(|it| it.payee_token.is_none())
+        {
+            self.heed(firm, admission, is_payout)?;
         }
         *disclosure = Disclosure { row, detail };
-        match (known.row, known.contact) {
-            (None, _) => {
-                Err(ErrorCode::UnknownPayee.because(format!("it has no customer {payee}")))
-            }
-            // A partner is not told which of the two it is.
-            (Some(row), _) if !row.profile.accepts_remittances || row.controls.blocked => {
-                Err(ErrorCode::Declined.because(format!("{payee} takes no remittances")))
-            }
-            (Some(row), contact) => {
-                if let Some(held_ms) = announcement.and_then(|it| it.held_ms)
-                    && Box::pin(self.books.contact_since_ms(&row.profile)).await? > held_ms
-                {
-                    return Err(ErrorCode::Declined.because(format!("{payee} may have changed hands since the order was held: its holder's number or name has been changed, or sent again after a loss")));
-                }
-                let (customer, details) = (row.profile.id.clone(), row.profile.details);
-                let premise = Premise::Details { customer, details };
-                let customer = show_customer(&row.profile, contact, known.ledger);
-                customer.known_name()?;
-                Ok((customer, Some(premise)))
-            }
+        let holder = found?;
+        // A partner is not told whether it is blocked.
+        if !holder.takes_remittances {
+            return Err(ErrorCode::Declined.because(format!("{payee} takes no remittances")));
         }
+        if let Some(held_ms) = announcement.and_then(|it| it.held_ms)
+            && !Box::pin(self.holders.is_same_since(&holder, held_ms)).await?
+        {
+            return Err(ErrorCode::Declined.because(format!("{payee} may have changed hands since the order was held: its holder's number or name has been changed, or sent again after a loss")));
+        }
+        holder.customer.known_name()?;
+        let premise = holder.premise();
+        Ok((holder.customer, premise))
     }
 }
 

@@ -34,7 +34,8 @@ impl Payouts {
             .parse(&item.amount, &terms.asset)
             .map_err(in_field("amount"))?;
         item.amount = assets.format(paid.asset, paid.units);
-        item.firm.take_if(|it| it == self.books.firm());
+        // Only a remittance asks the core who has a number.
+        (item.firm).take_if(|it| it == self.books.firm() && terms.from_account.is_none());
         item.payee_asset.take_if(|it| *it == terms.asset);
         match (&item.payee_asset, &item.min_received) {
             (Some(code), None) => _ = assets.id(code).map_err(in_field("payee_asset"))?,

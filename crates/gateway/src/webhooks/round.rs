@@ -255,7 +255,7 @@ impl Courier {
             Some(_) => batch(&letters),
             None => (letters[0].id.clone(), std::mem::take(&mut letters[0].text)),
         };
-        let call = webhooks.post(&webhooks.url, &id, body);
+        let call = webhooks.caller.post(&webhooks.url, &id, body);
         let Err(failure) = self.metrics.time(Stage::Webhook, call).await else {
             self.metrics.webhooks_taken.inc_by(count as u64);
             return letters.iter().map(|it| (it.place, Fate::Taken)).collect();

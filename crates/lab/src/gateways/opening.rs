@@ -28,6 +28,7 @@ const CUSTOMERS_AT_ONCE: usize = 32_000;
 const DEPOSITS_IN_A_PAYMENT: usize = 254;
 const PAYMENTS_AT_ONCE: usize = 64;
 const DESKS_FUNDS: u64 = 250 * FUNDS;
+const POOLS_FUNDS: u64 = 250 * FUNDS;
 const LIFETIME_MS: u64 = 100_000;
 
 pub struct Opening {
@@ -49,10 +50,16 @@ impl Opening {
     }
 
     async fn open_firm(&self, back_end: &Arc<BackEnd>) -> anyhow::Result<Vec<Credit>> {
-        let payers = self.add_customers(back_end).await?;
+        let (payers, funds) = match back_end.accounts {
+            Some(_) => {
+                let pool = add_customer(back_end.clone(), Customer::pool(back_end.firm).number);
+                (vec![pool.await?], POOLS_FUNDS)
+            }
+            None => (self.add_customers(back_end).await?, FUNDS),
+        };
         let payments = |firm| (self.gateways.payers(firm) as usize).div_ceil(DEPOSITS_IN_A_PAYMENT);
         let of_earlier_firms = (0..back_end.firm.into()).map(payments).sum();
-        let mut deposits = self.fund(&payers, USD, FUNDS, of_earlier_firms).await?;
+        let mut deposits = self.fund(&payers, USD, funds, of_earlier_firms).await?;
         let desk = desk_customer(&self.gateways);
         if desk.firm == back_end.firm {
             let rate = json!({"rate": SHILLINGS_A_DOLLAR.to_string()});
@@ -162,7 +169,7 @@ async fn add_customer(back_end: Arc<BackEnd>, number: u32) -> anyhow::Result<Pay
         firm: back_end.firm,
         number,
     };
-    let details = json!({"phone": customer.phone(), "name": format!("Customer {number}")});
+    let details = json!({"phone": customer.phone(), "name": customer.name()});
     let body = put(
         &back_end,
         format!("/v1/customers/{}", customer.id()),

@@ -1,6 +1,6 @@
 //! All that the firms' back ends were told. Each keeps its own, and they are put together when the run is over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use rayon::slice::ParallelSliceMut;
 
@@ -22,6 +22,16 @@ pub struct Record {
     pub failures: BTreeMap<String, u64>,
     /// Replies and webhooks that make no sense, such as one with a bad signature.
     pub nonsense: Vec<String>,
+}
+
+/// What a core ledger's statement has said so far.
+#[derive(Default)]
+pub struct Posted {
+    /// What each account has got, less what it has paid. Lines with no account are the pool's.
+    pub accounts: HashMap<Customer, Holdings>,
+    /// Their sum.
+    pub mirror: Holdings,
+    pub through_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug)]

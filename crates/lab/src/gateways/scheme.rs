@@ -237,6 +237,9 @@ async fn start_firm(
         .then(|| ground.tls.acceptor())
         .transpose()?;
     (threads.handle).spawn(back_end.clone().receive_calls(listener, tls));
+    if back_end.accounts.is_some() {
+        threads.handle.spawn(back_end.clone().post_statement());
+    }
     threads.handle.spawn(back_end.api.clone().check_health());
     Ok((premises, back_end))
 }

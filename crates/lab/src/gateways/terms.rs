@@ -9,6 +9,8 @@ use crate::workload::Gateways;
 pub const WEBHOOK_SECRET: &str = "whsec_bm8gc2VjcmV0OiBpdCBpcyB0aGUgbGFiLnMgb3du";
 /// Where a back end takes the questions of screening. It takes webhooks everywhere else.
 pub const SCREENING_PATH: &str = "/screening";
+/// And the questions for a core ledger.
+pub const CORE_PATH: &str = "/core";
 
 /// By [`AssetId`].
 pub const ASSETS: [&str; 2] = ["KES", "USD"];
@@ -56,6 +58,22 @@ pub enum Key {
 }
 
 impl Customer {
+    /// That of a firm which is only a rail. Its other customers are accounts in its core, under the same ids.
+    pub fn pool(firm: Firm) -> Customer {
+        let number = u32::MAX;
+        Customer { firm, number }
+    }
+
+    pub fn name(self) -> String {
+        format!("Customer {}", self.number)
+    }
+
+    pub fn with_phone(firm: Firm, phone: &str) -> Option<Customer> {
+        let scattered: u32 = phone.strip_prefix("+1")?.parse().ok()?;
+        let number = scattered.wrapping_mul(GATHER);
+        Some(Customer { firm, number })
+    }
+
     pub fn id(self) -> String {
         format!("c{:08x}", self.number.wrapping_mul(SCATTER))
     }

@@ -52,6 +52,9 @@ pub struct GatewayFirm {
     /// Its weight among payers, and among the payees of other firms' customers.
     pub share: f64,
     pub customers: u32,
+    /// Its back end is a core ledger that keeps its customers, and the gateway only their rail.
+    #[serde(default)]
+    pub rail: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
@@ -206,7 +209,10 @@ impl Gateways {
 
     pub(super) fn check(&self, duration_s: f64, hot_senders: u32) -> anyhow::Result<()> {
         ensure!(self.firms.len() >= 2, "it needs at least two firms");
-        self.place_of(&self.desk)?;
+        ensure!(
+            !self.firms[self.place_of(&self.desk)?].rail,
+            "the lab's desk cannot be only a rail"
+        );
         check_positive("give_up_s", self.give_up_s.unwrap_or(1.0))?;
         check_positive("funded", self.funded)?;
         check_share("funded", self.funded)?;

@@ -89,6 +89,17 @@ fn twins_share_the_load_and_each_stands_in_for_the_other() {
 }
 
 #[test]
+fn a_firm_that_is_only_a_rail_posts_every_order_from_its_statement() {
+    let out = tempfile::tempdir().unwrap();
+    let workload = include_str!("as_firms_run_them.toml").replace("120 }", "120, rail = true }");
+    let kill = r#"fault = [{ at_s = 2, for_s = 1, firm = "m01", action = "kill" }]"#;
+    fs::write(out.path().join("workload"), workload + kill).unwrap();
+    let run = "run --network networks/small.toml --workload DIR/workload --keep --out DIR";
+    expect_exit(0, run, out.path());
+    assert!(read(out.path(), "trellis-lab-data/m01-gateway/gateway.toml").contains("[core]"));
+}
+
+#[test]
 fn an_option_that_lacks_another_is_bad_input() {
     let out = tempfile::tempdir().unwrap();
     let pause = r#"fault = [{ at_s = 2, for_s = 3, firm = "m02", action = "pause", twin = true }]"#;

@@ -58,6 +58,8 @@ pub enum Admission {
 pub struct Asker {
     pub is_offer: bool,
     pub is_payout: bool,
+    /// It only wants to know whether it would be admitted, whoever the payee turns out to be.
+    pub only_checks: bool,
     /// A pseudonym.
     pub sender: Option<String>,
 }
@@ -136,7 +138,7 @@ impl Unpaid {
         } else if asker.is_offer && self.offered >= MOST_OFFERED.max(self.most) {
             return Admission::Later;
         }
-        if asker.is_offer || !is_customer {
+        if !asker.only_checks && (asker.is_offer || !is_customer) {
             let sender = asker.sender.as_ref().filter(|_| !is_customer);
             self.count(sender.cloned(), 1, is_customer.into(), 0);
         }
@@ -230,6 +232,20 @@ impl Inquiries {
         }
     }
 
+    /// Before the firm's core is asked who the `payee` is. It uses nothing up, and it is [`Self::admit`] that decides.
+    pub async fn check(&self, payee: &str, mut asker: Asker) -> Reply<Admission> {
+        asker.only_checks = true;
+        let inquiry = Inquiry {
+            payee: payee.into(),
+            customer: None,
+        };
+        let counted = (self.counted.lock().as_mut()).map(|it| it.admit(&inquiry, &asker));
+        match counted {
+            None | Some(Admission::Admitted) => Ok(Admission::Admitted),
+            Some(_) => self.in_database.ask((inquiry, asker)).await,
+        }
+    }
+
     /// An offer to a customer that is admitted also gets its row, which must be committed before the partner is answered.
     pub async fn admit(
         &self,
@@ -264,7 +280,12 @@ async fn record(
 ) -> Result<Vec<Admission>> {
     let mut session = database.as_saved().read().await?;
     let known = known(&mut session, &firm, &asked).await?;
-    let new = Vec::from_iter(asked.iter().filter(|it| !known.contains(&it.0)).cloned());
+    let payees = HashSet::<_>::from_iter(known.iter().map(|it| &it.payee));
+    let is_new = |(it, asker): &(Inquiry, Asker)| match asker.only_checks {
+        true => !payees.contains(&it.payee),
+        false => !known.contains(it),
+    };
+    let new = Vec::from_iter(asked.iter().filter(|it| is_new(it)).cloned());
     let will_do = (counted.lock().as_ref())
         .is_some_and(|it| Instant::now() < it.until && (new.is_empty() || it.admits_all(&new)));
     if !will_do {
@@ -274,10 +295,15 @@ async fn record(
     drop(session);
     let (mut admissions, mut rows) = (HashMap::new(), Vec::new());
     for (it, asker) in new {
-        let admission = *admissions.entry(it.clone()).or_insert_with(|| {
-            (counted.lock().as_mut()).map_or(Admission::Later, |count| count.admit(&it, &asker))
-        });
-        if admission == Admission::Admitted && !asker.offers_to_a_customer(&it) {
+        let admission = *admissions
+            .entry((it.clone(), asker.only_checks))
+            .or_insert_with(|| {
+                (counted.lock().as_mut()).map_or(Admission::Later, |count| count.admit(&it, &asker))
+            });
+        if admission == Admission::Admitted
+            && !asker.only_checks
+            && !asker.offers_to_a_customer(&it)
+        {
             rows.push(InquiryRow::new(&firm, it, asker));
         }
     }
@@ -286,8 +312,10 @@ async fn record(
         let misses = insert(&mut session, rows).await?;
         database.commit_with_spare(session, &misses).await?;
     }
-    let of = |(it, _): &(Inquiry, Asker)| *admissions.get(it).unwrap_or(&Admission::Admitted);
-    Ok(asked.iter().map(of).collect())
+    let of = |(it, asker): (Inquiry, Asker)| {
+        *(admissions.get(&(it, asker.only_checks))).unwrap_or(&Admission::Admitted)
+    };
+    Ok(asked.into_iter().map(of).collect())
 }
 
 /// Passes over those that are there already. Returns the misses.
@@ -392,6 +420,7 @@ mod tests {
         Asker {
             is_offer: true,
             is_payout,
+            only_checks: false,
             sender: sender.map(String::from),
         }
     }

@@ -1,6 +1,7 @@
 //! The JSON that a back end writes and reads, as `docs/gateway/` describes it. It shares no type with the gateway.
 
 use serde::Deserialize;
+use serde_json::{Value, json};
 
 use super::api::{Call, Failure};
 use crate::gateways::record::{Credit, Event, Fate, Paid};
@@ -8,10 +9,14 @@ use crate::gateways::script::Order;
 use crate::gateways::terms::{Customer, Firm, Holdings, Key, OrderNumber, decimal, key_of, money};
 use crate::workload::OrderKind;
 
-/// The payee is named by its phone number. `firms` are the names of all.
-pub fn request(number: OrderNumber, order: &Order, firms: &[String]) -> Call {
-    let (from, to, amount) = (order.payer.id(), order.payee.phone(), decimal(order.cents));
-    let firm = &firms[usize::from(order.payee.firm)];
+/// The payee is named by its phone number. `firms` are the names of all. Only a core ledger's order has a deadline.
+pub fn request(
+    number: OrderNumber,
+    order: &Order,
+    firms: &[String],
+    deadline_ms: Option<u64>,
+) -> Call {
+    let (firm, amount) = (&firms[usize::from(order.payee.firm)], decimal(order.cents));
     let (path, rest) = match order.kind {
         OrderKind::Within | OrderKind::Refusal => ("/v1/payments", String::new()),
         OrderKind::Payout => unreachable!("a row is sent with its payout"),
@@ -21,9 +26,26 @@ pub fn request(number: OrderNumber, order: &Order, firms: &[String]) -> Call {
             format!(r#","firm":"{firm}","payee_asset":"KES""#),
         ),
     };
-    let body =
-        format!(r#"{{"from":"{from}","to":"{to}","amount":"{amount}","asset":"USD"{rest}}}"#);
+    let (from, to) = (order.payer.id(), order.payee.phone());
+    let parties = match deadline_ms {
+        None => format!(r#""from":"{from}","to":"{to}""#),
+        Some(deadline_ms) => {
+            let pool = Customer::pool(order.payer.firm).id();
+            let to = match order.payee.firm == order.payer.firm {
+                true => format!(r#""to":"{pool}","to_account":"{}""#, order.payee.id()),
+                false => format!(r#""to":"{to}","originator":{}"#, person(order.payer)),
+            };
+            format!(r#""from":"{pool}","from_account":"{from}","deadline_ms":{deadline_ms},{to}"#)
+        }
+    };
+    let body = format!(r#"{{{parties},"amount":"{amount}","asset":"USD"{rest}}}"#);
     Call::post(path, Some(key_of(number)), body)
+}
+
+pub fn person(customer: Customer) -> Value {
+    let name =
+        json!({"primaryIdentifier": customer.name(), "naturalPersonNameIdentifierType": "LEGL"});
+    json!({"naturalPerson": {"name": {"nameIdentifier": [name]}, "customerIdentification": customer.id()}})
 }
 
 /// A `Payment` or an `Entry`, with the fields that the lab checks.
@@ -35,6 +57,7 @@ pub struct Data<'a> {
     idempotency_key: Option<&'a str>,
     from: &'a str,
     customer: &'a str,
+    account: Option<&'a str>,
     amount: &'a str,
     asset: &'a str,
     received_amount: &'a str,
@@ -85,7 +108,7 @@ impl Data<'_> {
     fn paid(&self, firm: Firm) -> Option<Paid> {
         Some(Paid {
             ledger: self.ledger?,
-            payer: Customer::with_id(firm, self.from)?,
+            payer: Customer::with_id(firm, self.account.unwrap_or(self.from))?,
             paid: money(self.amount, self.asset)?,
             received: money(self.received_amount, self.received_asset)?,
         })
@@ -94,7 +117,7 @@ impl Data<'_> {
     fn credit(&self, firm: Firm) -> Option<Credit> {
         Some(Credit {
             ledger: self.ledger?,
-            payee: Customer::with_id(firm, self.customer)?,
+            payee: Customer::with_id(firm, self.account.unwrap_or(self.customer))?,
             money: money(self.amount, self.asset)?,
         })
     }

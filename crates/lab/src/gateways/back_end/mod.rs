@@ -4,6 +4,7 @@ mod api;
 mod balancer;
 mod bodies;
 mod bulk;
+mod core_ledger;
 mod ordering;
 mod payouts;
 mod receiver;
@@ -23,7 +24,7 @@ use self::api::Failure;
 use self::balancer::Balancer;
 use self::bulk::Bulk;
 use self::verifier::Verifier;
-use super::record::{Fate, Record};
+use super::record::{Fate, Posted, Record};
 use super::terms::{Firm, WEBHOOK_SECRET};
 use crate::clock::{Clock, Micros};
 use crate::workload::Gateways;
@@ -38,6 +39,9 @@ const NONSENSE_KEPT: usize = 100;
 pub struct BackEnd {
     pub firm: Firm,
     pub api: Arc<Balancer>,
+    /// How many it keeps, if it is a core ledger.
+    pub accounts: Option<u32>,
+    pub posted: Mutex<Posted>,
     pub mood: Mutex<Mood>,
     pub record: Mutex<Record>,
     /// It is set when the run starts. What is heard before that is heard at 0.
@@ -73,8 +77,11 @@ impl BackEnd {
         apis: Vec<Api>,
         monitors: Vec<Api>,
     ) -> anyhow::Result<Arc<BackEnd>> {
+        let own = &gateways.firms[usize::from(firm)];
         Ok(Arc::new(BackEnd {
             firm,
+            accounts: own.rail.then_some(own.customers),
+            posted: Mutex::default(),
             api: Balancer::new(apis, gateways.twin_share.unwrap_or(0.0)).into(),
             screening_time: Duration::from_millis(gateways.screening_ms.unwrap_or(0)),
             give_up_after: gateways.give_up_after(),

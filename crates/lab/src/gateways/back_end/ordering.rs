@@ -21,9 +21,19 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const PAGE: usize = 20;
 
 impl BackEnd {
-    pub async fn carry_out(&self, number: OrderNumber, order: Order, clock: Clock) {
+    pub async fn carry_out(&self, number: OrderNumber, mut order: Order, clock: Clock) {
+        if self.accounts.is_some() {
+            // The core has those itself.
+            (order.balance_reads, order.history_reads) = (0, 0);
+        }
         let errand = async {
-            let call = request(number, &order, &self.firms);
+            let deadline_ms = clock.start_unix_ms + (order.due + self.give_up_after) / 1_000;
+            let call = request(
+                number,
+                &order,
+                &self.firms,
+                self.accounts.and(Some(deadline_ms)),
+            );
             let bulk = self.bulk_for(&order);
             let answer = self.learn_fate(number, &call, bulk).await;
             for _ in 0..order.balance_reads {

@@ -6,10 +6,11 @@ use tokio::time::timeout_at;
 
 use super::BackEnd;
 use super::api::{Call, Failure};
+use super::bodies::person;
 use crate::clock::Clock;
 use crate::gateways::record::PayoutAnswer;
 use crate::gateways::script::Order;
-use crate::gateways::terms::{OrderNumber, decimal, key_of, money, payout_with_id};
+use crate::gateways::terms::{Customer, OrderNumber, decimal, key_of, money, payout_with_id};
 
 #[derive(Deserialize)]
 struct Payout {
@@ -34,7 +35,12 @@ impl BackEnd {
             let firm = &self.firms[usize::from(it.payee.firm)];
             json!({"to": it.payee.phone(), "firm": firm, "amount": decimal(it.cents)})
         };
-        let body = json!({"from": rows[0].payer.id(), "asset": "USD", "rows": Vec::from_iter(rows.iter().map(row))});
+        let mut body = json!({"from": rows[0].payer.id(), "asset": "USD", "rows": Vec::from_iter(rows.iter().map(row))});
+        if self.accounts.is_some() {
+            body["from_account"] = body["from"].take();
+            body["from"] = Customer::pool(self.firm).id().into();
+            body["originator"] = person(rows[0].payer);
+        }
         let order = Call::post("/v1/payouts", Some(key_of(first)), body.to_string());
         let errand = self.insist(|| async {
             let mut running = self.learn_progress(first, &order).await?;

@@ -18,7 +18,7 @@ use tokio_rustls::TlsAcceptor;
 use super::BackEnd;
 use super::bodies::{Data, Envelope};
 use crate::gateways::record::Webhook;
-use crate::gateways::terms::SCREENING_PATH;
+use crate::gateways::terms::{CORE_PATH, SCREENING_PATH};
 
 impl BackEnd {
     pub async fn receive_calls(self: Arc<Self>, listener: TcpListener, tls: Option<TlsAcceptor>) {
@@ -41,12 +41,26 @@ impl BackEnd {
     async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> hyper::Result<()> {
         let answer = service_fn(|call: Request<Incoming>| async move {
             let (status, body) = match call.uri().path() {
-                SCREENING_PATH => (self.screen(call).await, r#"{"verdict":"allow"}"#),
-                _ => (self.take_webhook(call).await, ""),
+                SCREENING_PATH => (self.screen(call).await, r#"{"verdict":"allow"}"#.into()),
+                CORE_PATH => (StatusCode::OK, self.take_questions(call).await),
+                _ => (self.take_webhook(call).await, String::new()),
             };
-            Response::builder().status(status).body(body.to_owned())
+            Response::builder().status(status).body(body)
         });
         (http1::Builder::new().serve_connection(TokioIo::new(stream), answer)).await
+    }
+
+    async fn take_questions(&self, call: Request<Incoming>) -> String {
+        let (head, body) = call.into_parts();
+        let Ok(body) = body.collect().await.map(|it| it.to_bytes()) else {
+            return String::new();
+        };
+        let answer = || {
+            self.verifier.verify(&body, &head.headers)?;
+            self.answer_questions(&body)
+        };
+        let note = |error: &_| self.note_nonsense(&format!("questions ({error})"), &body);
+        answer().inspect_err(note).unwrap_or_default()
     }
 
     async fn screen(&self, call: Request<Incoming>) -> StatusCode {

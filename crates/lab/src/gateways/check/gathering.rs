@@ -12,7 +12,7 @@ use trellis_client::wallet::Nodes;
 use super::log::facts;
 use super::promises::{Closing, Evidence};
 use super::replay::Replay;
-use crate::clock::Clock;
+use crate::clock::{Clock, unix_ms};
 use crate::gateways::back_end::BackEnd;
 use crate::gateways::patience::eventually;
 use crate::gateways::premises::Premises;
@@ -141,6 +141,18 @@ impl Gathering<'_> {
 
     async fn closing(&self) -> anyhow::Result<Closing> {
         let (nodes, mut closing) = (Nodes::new(self.nodes.to_vec())?, Closing::default());
+        let now_ms = unix_ms();
+        for core in self.back_ends.iter().filter(|it| it.accounts.is_some()) {
+            let has_all = eventually(|| async {
+                ensure!(
+                    core.posted.lock().through_ms > now_ms,
+                    "a core has not posted its statement"
+                );
+                Ok(())
+            });
+            has_all.await?;
+            closing.posted.extend(&core.posted.lock().accounts);
+        }
         for premises @ &Premises { firm, .. } in self.premises {
             let rows = premises
                 .database

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail};
 use trellis_books::records::{self, Reason, Record};
-use trellis_books::{Logged, Reader, Text};
+use trellis_books::{Logged, Party, Reader};
 use trellis_ledger::accounts::Outcome;
 use trellis_ledger::{Hash, Ledger};
 
@@ -92,11 +92,15 @@ fn key_of(key: &records::Key) -> anyhow::Result<Key> {
     Key::parse(key.text.as_str()).context("its key is not the lab's")
 }
 
+fn customer_of(firm: Firm, party: &Party) -> anyhow::Result<Customer> {
+    let id = party.account().unwrap_or(&party.customer);
+    Customer::with_id(firm, id.as_str()).context("its customer is not the lab's")
+}
+
 fn deal_of(firm: Firm, recorded: &records::Deal) -> anyhow::Result<Deal> {
-    let customer =
-        |id: &Text| Customer::with_id(firm, id.as_str()).context("its customer is not the lab's");
+    let customer = |party: &Party| customer_of(firm, party);
     let money = |trellis_books::Money { asset, amount }| Money { asset, amount };
-    let swap = |id, gives, gets| {
+    let swap = |id: &Party, gives, gets| {
         customer(id).map(|customer| Swap {
             customer,
             gives: money(gives),
@@ -107,17 +111,18 @@ fn deal_of(firm: Firm, recorded: &records::Deal) -> anyhow::Result<Deal> {
     if let Some(order) = &recorded.order {
         deal.order = Some((
             key_of(&order.key)?,
-            swap(&order.payer.customer, order.paid, order.received)?,
+            swap(&order.payer, order.paid, order.received)?,
         ));
         if let Some(payee) = order.payee() {
-            deal.credit = Some((customer(&payee.customer)?, money(order.received)));
+            deal.credit = Some((customer(payee)?, money(order.received)));
         }
     }
     if let Some(trade) = &recorded.trade {
-        deal.trade = Some(swap(&trade.customer, trade.gives, trade.gets)?);
+        let desk = trade.customer.clone().into();
+        deal.trade = Some(swap(&desk, trade.gives, trade.gets)?);
     }
     if let Some(credit) = &recorded.credit {
-        deal.credit = Some((customer(&credit.customer.customer)?, money(credit.money)));
+        deal.credit = Some((customer(&credit.customer)?, money(credit.money)));
     }
     Ok(deal)
 }

@@ -26,6 +26,8 @@ pub struct Evidence {
 pub struct Closing {
     /// As the gateways' databases have it.
     pub customers: HashMap<Customer, Holdings>,
+    /// As core ledgers have posted it from their statements.
+    pub posted: HashMap<Customer, Holdings>,
     /// As a node has it.
     pub accounts: BTreeMap<Firm, Holdings>,
 }
@@ -166,6 +168,16 @@ fn check_closing(closing: &Closing, replay: &Replay, findings: &mut Findings) {
         findings.violate(
             Promise::Balances,
             format!("at the end, only the {only} give {balance:?}"),
+        );
+    }
+    let nets = |all: &HashMap<Customer, Holdings>| {
+        Vec::from_iter(all.iter().map(|it| (*it.0, *it.1)).filter(has_money))
+    };
+    for (net, surplus) in surpluses(nets(&closing.posted), nets(&replay.accounts)) {
+        let only = if surplus > 0 { "statements" } else { "ledgers" };
+        findings.violate(
+            Promise::Balances,
+            format!("at the end, only the {only} give {net:?}"),
         );
     }
     let mut totals = BTreeMap::<Firm, Holdings>::new();

@@ -22,6 +22,8 @@ pub struct Replay {
     pub events: Vec<(Firm, Event)>,
     /// What each customer held after each ledger that changed that.
     pub histories: HashMap<Customer, Vec<(u64, Holdings)>>,
+    /// At a firm that is only a rail, what each account has got less what it has paid. Only the pool has a history there.
+    pub accounts: HashMap<Customer, Holdings>,
     /// The last ledger that had any fact.
     pub last_busy: u64,
     pub findings: Findings,
@@ -168,17 +170,33 @@ impl Replay {
             money,
         }: &Shortfall,
     ) -> bool {
-        let history = self.histories.get(payer).into_iter().flatten();
+        let history = self
+            .histories
+            .get(&self.holder(*payer))
+            .into_iter()
+            .flatten();
         let held = history.take_while(|it| it.0 <= *ledger).last();
         !self.own.contains(&payer.firm)
             || held.is_some_and(|it| it.1[usize::from(money.asset)] >= money.amount as i64)
+    }
+
+    /// The customer who has its money.
+    fn holder(&self, customer: Customer) -> Customer {
+        let pool = Customer::pool(customer.firm);
+        let is_pooled = self.histories.contains_key(&pool);
+        if is_pooled { pool } else { customer }
     }
 
     fn change(&mut self, ledger: u64, customer: Customer, money: Money, sign: i64) {
         if !self.own.contains(&customer.firm) {
             return;
         }
-        let history = self.histories.entry(customer).or_default();
+        let holder = self.holder(customer);
+        if holder == Customer::pool(customer.firm) {
+            let net = self.accounts.entry(customer).or_default();
+            net[usize::from(money.asset)] += sign * money.amount as i64;
+        }
+        let history = self.histories.entry(holder).or_default();
         let mut holdings = history.last().map_or_else(Holdings::default, |it| it.1);
         let balance = &mut holdings[usize::from(money.asset)];
         *balance += sign * money.amount as i64;

@@ -24,7 +24,7 @@ use self::gateway::Gateway;
 use self::postgres::Database;
 use self::program::Server;
 use self::relay::Relay;
-use super::terms::{Firm, SCREENING_PATH, WEBHOOK_SECRET, desk_customer};
+use super::terms::{CORE_PATH, Customer, Firm, SCREENING_PATH, WEBHOOK_SECRET, desk_customer};
 use super::tls::{CERTIFICATE_FILE, KEY_FILE, Tls};
 use crate::plan::{Setting, firm_called, listen_at};
 use crate::workload::Gateways;
@@ -150,6 +150,10 @@ impl Ground<'_> {
         let desk = desk_customer(self.gateways);
         if desk.firm == firm {
             settings["remittances"]["desk_customer"] = desk.id().into();
+        }
+        if self.gateways.firms[usize::from(firm)].rail {
+            let (url, pool) = (self.url(receiver) + CORE_PATH, Customer::pool(firm).id());
+            settings["core"] = json!({"url": url, "secret": WEBHOOK_SECRET, "pool": pool});
         }
         if self.gateways.tls {
             settings["tls"] = json!({"certificate_file": CERTIFICATE_FILE, "key_file": KEY_FILE});

@@ -69,6 +69,7 @@ fn the_schemes_workloads_are_sound() {
     for text in [
         include_str!("../../../../../workloads/scheme.toml"),
         include_str!("../../../../../workloads/scheme-faults.toml"),
+        include_str!("../../../../../workloads/scheme-rail.toml"),
     ] {
         Workload::parse(text, Scale::default()).unwrap();
     }
