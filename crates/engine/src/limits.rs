@@ -33,8 +33,9 @@ pub const QUIET_GAP_MS: u64 = 100;
 /// The same, once [`BUSY_REQUESTS`] wait, or a partner does.
 pub const BUSY_GAP_MS: u64 = 25;
 pub const BUSY_REQUESTS: usize = 32;
-/// A turn leaves the rest to the next, so that ledgers and twins need not wait for it.
-pub const GROUPS_IN_A_TURN: usize = 4;
+/// A turn leaves the rest to the next, so that ledgers and twins need not wait for it. An append holds about 400 remittances, so with
+/// 4 a gateway whose turns take 70 ms stopped at 14,000 requests a second.
+pub const GROUPS_IN_A_TURN: usize = 8;
 
 /// A statement costs the database as much as dozens of rows. So while more than [`FEW_REQUESTS`] wait, exchanges that only listen
 /// begin this far apart, and so do fetches.
