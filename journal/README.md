@@ -174,6 +174,7 @@ Records that decide nothing have folders and indexes of their own: [bugs](bugs/R
 | [refusals-in-one-ledger](refusals-in-one-ledger.md) | Posting judges a refusal for lack of money at the end of its own ledger |
 | [compact-records](compact-records.md) | An order takes 121 bytes of records in place of 402, with no numbering of customers and no new ids |
 | [joining](joining.md) | Gateways publish cards in their accounts' URLs, and the log has whom a firm deals with, its terms and its pins |
+| [recalls](recalls.md) | Each firm records its side of a case as steps, a lock is a part of `on_hold`, and a return is a refund that names its case |
 | [guard-against-freezes](guard-against-freezes.md) | From protocol 4 on, an append can say "unless this asset has had a freeze since this time" |
 | [what-the-rules-cost](what-the-rules-cost.md) | Rows are shared behind pointers and found many at once, which halved what a deal costs the one thread |
 | [simulating-the-engine](simulating-the-engine.md) | The engine over SQL's tables has a seeded simulator, which found five holes |

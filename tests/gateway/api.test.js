@@ -105,6 +105,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
       Object.assign(bodies, { create_payment_request: { to: "a", amount: "1", asset: "USD" }, cancel_payment_request: {}, pay_payment_request: { from: "a", qr: "q", amount: "1", asset: "USD" }, create_hold: usd("a", "b", "1"), capture_hold: {}, void_hold: {}, refund_incoming: {} });
       const create_treasury_order = { kind: "funding", issuer: "east", customer: "a", amount: "1", asset: "USD", bank_reference: "r" };
       Object.assign(bodies, { create_treasury_order, cancel_treasury_order: {}, complete_treasury_order: { note: "n" }, reject_treasury_order: { note: "n" }, set_threshold: { below: "1" } });
+      Object.assign(bodies, { create_recall: { reason: "FRAD" }, withdraw_recall: {}, lock_recall: {}, extend_recall: {}, return_recall: {}, refuse_recall: { code: "AM04" } });
       const routes = Object.entries(paths).flatMap(([path, methods]) => Object.entries(methods).map(([method, operation]) => ({ path, method, ...operation })));
       const pages = ["positions", "reconciliation", "reviews", "customers", "audit"].map((name) => ({ path: `/office/${name}`, method: "get", description: "Scope: `office`" }));
       for (const { path, method, operationId, description } of [...routes.filter(({ path }) => path !== "/ready"), ...pages]) {

@@ -142,7 +142,7 @@ test("every route and page refuses a parameter or a field that it does not know"
   const { paths } = await firm.call("GET", "/openapi.json");
   const routes = Object.entries(paths).flatMap(([path, methods]) => Object.keys(methods).map((method) => [method.toUpperCase(), path.replace(/\{\w+\}/g, "2027-01-01")]));
   const pages = [...(await firm.call("GET", "/office/payments")).split("<main>")[0].matchAll(/<a href="(\/office\/\w+)"/g)].map(([, path]) => ["GET", path]);
-  assert.equal(pages.length, 12);
+  assert.equal(pages.length, 13);
   for (const [method, path] of [...routes, ...pages]) {
     const send = (query, body) => firm.send(method, path + query, method === "GET" ? undefined : body, { key: "k" });
     assert.match((await send("?stat=expired", {})).body.message ?? "", /"stat" is no parameter/, path);

@@ -8,9 +8,9 @@ use crate::records::{
     Status, TreasuryOrder,
 };
 use crate::rows::{
-    AccountSpending, Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits,
-    Head, InForce, Intended, Payout, PayoutPart, PayoutRow, Phone, Refused, Taking, TokenSpending,
-    Transfer,
+    AccountSpending, Address, Answered, Balance, BaseSeen, Case, CaseCount, ChunkSeen, Claimed,
+    Customer, Deposits, Head, InForce, Intended, Payout, PayoutPart, PayoutRow, Phone, Refused,
+    Taking, TokenSpending, Transfer,
 };
 use crate::table::{AnyTable, Table};
 use crate::values::{Id, Text};
@@ -117,6 +117,8 @@ tables! {
     treasury_orders: TreasuryOrder,
     takings: Taking,
     account_spending: AccountSpending,
+    cases: Case,
+    case_counts: CaseCount,
 }
 
 impl Books {

@@ -18,6 +18,7 @@
 //! | `keys`, `envelope`, `receipt` | The keys from a seed, the encryption of an append's records, and the proof of one record |
 //! | `compact`, `bindings` | How version 2 lays out an append, and the one reference of its remittances |
 //! | `books`, `table`, `encoded` | The books in memory: all of them, or the rows that a database has given so far, and the same as bytes |
+//! | `cases` | Finding a remittance's recalls |
 //! | `reader`, `dump` | The part of a ledger that concerns one firm, and the same for checkers |
 //! | `foresight` | The rows that requests and ledgers will need |
 //! | `posting` | What each record and each effect of a ledger does to the books |
@@ -25,6 +26,7 @@
 
 mod bindings;
 mod books;
+mod cases;
 mod compact;
 mod deciding;
 mod dump;

@@ -33,6 +33,7 @@
 //! | `reviewer` | Moves along the payments and credits that are held |
 //! | `expiry` | Records that payment requests and holds have expired |
 //! | `treasury` | Takes funding and redemption orders through their steps, at a firm and at an issuer |
+//! | `recalls` | Asks a partner to return a remittance, and answers a partner that asks |
 //! | `office` | Reconciles the books with the ledger |
 //! | `account` | Finds the account from the seeds, opens it, and writes its base |
 //! | `policy` | Records the tokens, rules and partners of `gateway.toml`, and says which are in force |
@@ -83,6 +84,7 @@ mod payouts;
 pub mod phone_prefix;
 mod policy;
 mod rebuild;
+mod recalls;
 mod receipts;
 mod reload;
 mod remittances;

@@ -9,6 +9,7 @@ mod fields;
 mod merchants;
 mod payout_rows;
 mod payouts;
+mod recalls;
 mod treasury;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ pub use self::directory::*;
 pub use self::merchants::*;
 pub use self::payout_rows::*;
 pub use self::payouts::*;
+pub use self::recalls::*;
 pub use self::treasury::*;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::ivms101::{Ivms101, Person};
@@ -153,7 +155,7 @@ pub struct Balance {
     pub amount: String,
     /// The part that pending payments spend.
     pub held: String,
-    /// The part that holds have reserved. Present only while there are any.
+    /// The part of `amount` that holds and the locks of recalls have reserved, if any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub on_hold: Option<String>,
     /// The part that cannot be spent, because the credits that brought it wait for a review or were refused.

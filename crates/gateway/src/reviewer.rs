@@ -16,7 +16,7 @@ use crate::config::Scope;
 use crate::database;
 use crate::error::{ErrorCode, Reply};
 use crate::http::REPLY_TIME;
-use crate::model::{PaymentKind, PaymentStatus, Review, ReviewState, Screening, to_text};
+use crate::model::{PaymentKind, PaymentStatus, Review, ReviewState, Screening, read_id, to_text};
 use crate::orders::Orders;
 use crate::payouts::Payouts;
 use crate::remittances::Remittances;
@@ -161,8 +161,10 @@ impl Reviewer {
             T::deserialize(value).map_err(|error| ErrorCode::BadRequest.because(error))
         }
         let key = review.idempotency_key.as_deref().unwrap_or_default();
+        let case = (review.proposal.subject["recall"].as_str()).and_then(|it| read_id("rec_", it));
         let scope = match self.books.owner_of_key(key).await? {
             Some(_) => Scope::Treasury,
+            None if case.is_some() => Scope::Review,
             None => Scope::Pay,
         };
         let name = review.token.as_deref().unwrap_or_default();
@@ -196,7 +198,7 @@ impl Reviewer {
                 let (reference, request): (String, _) =
                     (read(&subject["refund_of"])?, read(&subject["request"])?);
                 self.remittances
-                    .refund(token, key, &reference, &request, wait)
+                    .send_back(token, key, &reference, &request, case, wait)
                     .await
             }
             _ => self.orders.pay(token, key, &read(subject)?, wait).await,

@@ -35,6 +35,7 @@ use crate::partner_api::{Authorizer, Desk, Issuer, PartnerServer, Payees};
 use crate::partners::{Cards, Contacts, Identity, Partners};
 use crate::payouts::Payouts;
 use crate::policy::InForce;
+use crate::recalls::Recalls;
 use crate::receipts::Receipts;
 use crate::reload::Reloader;
 use crate::remittances::{Claims, Counterparts, KnownPrices, Remittances, keep_details};
@@ -317,6 +318,13 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         remittances: remittances.clone(),
     });
     tasks.spawn(treasury.clone().run());
+    let recalls = Arc::new(Recalls {
+        books: books.clone(),
+        orders: orders.clone(),
+        remittances: remittances.clone(),
+        policy: policy.clone(),
+    });
+    tasks.spawn(recalls.clone().run());
     tasks.spawn(hold_as_rules_change(
         books.clone(),
         orders.clone(),
@@ -355,6 +363,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         forgotten,
         payouts,
         treasury,
+        recalls,
         remittances,
         orders,
         firm: config.firm.clone(),

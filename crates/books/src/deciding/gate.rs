@@ -4,7 +4,7 @@ use super::draft::{Decided, Draft, decline_if, stop_if, wait_unless};
 use super::limits::{check_accounts_limit, check_customers_limit, check_tokens_limit};
 use super::request::Decision;
 use super::reserved::{Budget, Subject};
-use super::{refunds, shares};
+use super::{refunds, returns, shares};
 use crate::party::Party;
 use crate::records::{Claim, Credit, Deal, Leg, Order, Reason, Review, Route, SettingName, Source};
 use crate::rows::IntentState;
@@ -39,9 +39,11 @@ pub fn pass(draft: &mut Draft, deal: Deal, clearance: Clearance) -> Result<Passe
     deal.parties().try_for_each(|it| check_pool(draft, it))?;
     // Every check is made, so that a refusal comes before a wait, and all rows are asked for at once.
     let customers = deal.debits().chain(deal.credits());
-    let mut checks = Vec::from_iter(
-        customers.map(|leg| shares::blame(&deal, leg, check_customer(draft, leg.0))),
-    );
+    let recalled = returns::check(draft, &deal)?;
+    let mut checks = Vec::from_iter(customers.map(|leg| {
+        let checked = recalled.despite_a_block(leg, check_customer(draft, leg.0));
+        shares::blame(&deal, leg, checked)
+    }));
     checks.extend(deal.credit.iter().map(|it| check_payee(draft, it)));
     checks.extend(deal.claims().map(|it| check_claim(draft, it)));
     let returned = refunds::returned_review(draft, &deal)?;
@@ -61,7 +63,12 @@ pub fn pass(draft: &mut Draft, deal: Deal, clearance: Clearance) -> Result<Passe
         let unlocked = returned
             .as_ref()
             .filter(|it| (&it.customer.customer, it.money) == leg);
-        let funds = check_funds(draft, leg, unlocked.map_or(on_hold, Review::locked));
+        let unlocked = unlocked.map_or(on_hold, Review::locked);
+        let funds = check_funds(
+            draft,
+            leg,
+            unlocked.saturating_add(recalled.locked_for(leg)),
+        );
         checks.push(shares::blame(&deal, leg, funds));
     }
     checks.extend(deal.trade.iter().map(|it| shares::check_size(draft, it)));

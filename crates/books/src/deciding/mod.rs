@@ -5,6 +5,7 @@
 //! until the posted books have its answer.
 
 mod blocks;
+mod cases;
 mod changes;
 mod clearing;
 mod dealing;
@@ -23,6 +24,7 @@ mod refunds;
 mod refusals;
 mod request;
 mod reserved;
+mod returns;
 mod shares;
 mod tracking;
 mod treasury;
@@ -301,6 +303,8 @@ fn record(draft: &mut Draft, request: &Request) -> Decided {
         } => intents::hold(draft, placement, *lifetime_ms),
         Request::End(ending) => intents::end(draft, ending),
         Request::Treasury { order, by } => treasury::step(draft, order, by),
+        Request::Case(opening) => cases::open(draft, opening),
+        Request::CaseStep(step) => cases::step(draft, step),
         Request::Pin(pin) => dealing::pin(draft, pin),
         Request::Verdict(verdict) => changes::verdict(draft, verdict),
         Request::Change { change, since } => changes::change(draft, change, *since),

@@ -5,8 +5,9 @@ use trellis_ledger::{Hash, PublicKey, SecretKey};
 
 use crate::party::Party;
 use crate::records::{
-    Breach, Cancellation, Chunk, Controls, Credit, Ending, Intent, Key, Order, PayoutOrder, Pin,
-    Profile, Reason, Referral, Refusal, Setting, Steering, Trade, TreasuryOrder, Verdict,
+    Breach, Cancellation, CaseOpening, CaseStep, Chunk, Controls, Credit, Ending, Intent, Key,
+    Order, PayoutOrder, Pin, Profile, Reason, Referral, Refusal, Setting, Steering, Trade,
+    TreasuryOrder, Verdict,
 };
 use crate::values::{Id, Text};
 
@@ -61,6 +62,9 @@ pub enum Request {
         lifetime_ms: u64,
     },
     End(Ending),
+    /// It is `Done` once there is a case with that id, which may be another's.
+    Case(Box<CaseOpening>),
+    CaseStep(CaseStep),
     /// It is `Done` once that firm has a pin, which may be another.
     Pin(Pin),
     /// An order's next version, and the token that asks for it, if any. It is `Other` if another has taken its place.
@@ -175,6 +179,8 @@ pub enum Decision {
     Revoked,
     /// It would be refused or held, and the budget for recording that is used up.
     TooManyRefusals,
+    /// That partner has as many recalls open as it may.
+    TooManyCases,
     PhoneTaken,
     /// It names a phone number that may be among details which were lost, or that several customers have.
     PhoneInDoubt,

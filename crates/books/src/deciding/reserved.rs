@@ -38,6 +38,8 @@ pub enum Budget {
     PayoutRows(Id),
     /// What a partner sends on that day, or all of them.
     Taken(Option<Text>, AssetId, u64),
+    /// A partner's open recalls.
+    Cases(Text),
 }
 
 impl Subject {

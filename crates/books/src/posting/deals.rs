@@ -110,6 +110,7 @@ impl Posting<'_> {
         // A day ahead of the ledger's would wipe out what has been counted toward today's limits.
         require(deal.decided_ms <= self.now_ms && self.is_new(deal, transfer))?;
         self.check_intent(deal)?;
+        self.check_return(deal)?;
         // The ledger lapses a transfer that is too late, and this does the same within the firm.
         if let Some(expires_ms) = deal.deadline_ms
             && transfer.is_none()
@@ -136,6 +137,7 @@ impl Posting<'_> {
         self.hold_for(deal, 1);
         self.open_claims(deal);
         self.mark_intent(deal, IntentState::Paying);
+        self.mark_returning(deal, true);
         self.put_answers(deal, progress);
         let open = OpenDeal {
             deal: deal.clone(),
@@ -188,6 +190,7 @@ impl Posting<'_> {
         self.close_claims(&deal, false);
         self.mark_intent(&deal, IntentState::Open);
         self.mark_returned(&deal, false);
+        self.mark_returning(&deal, false);
         progress.status = Status::Expired;
         let cancellation = match outcome {
             Outcome::Cancelled => cancellation,
@@ -362,6 +365,7 @@ impl Posting<'_> {
             self.enter_credit(credit, reference(deal, &progress));
         }
         self.pay_intent(deal, || reference(deal, &progress));
+        self.follow_refund(deal);
         for (asset, amount) in deal.net() {
             *moved.entry(asset).or_default() -= amount;
         }

@@ -5,6 +5,7 @@
 
 mod balances;
 mod base;
+mod cases;
 mod customers;
 mod deals;
 mod deposits;
@@ -322,6 +323,8 @@ impl Posting<'_> {
             Record::Intent(intent) => self.open_intent(intent),
             Record::Ending(ending) => self.end_intent(ending),
             Record::Treasury(order) => self.put_treasury_order(order),
+            Record::Case(opening) => self.open_case(opening),
+            Record::CaseStep(step) => self.step_case(step),
             Record::Verdict(verdict) => self.give_verdict(verdict),
             Record::Setting(setting) => {
                 self.put_setting(setting);

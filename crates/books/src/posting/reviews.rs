@@ -87,6 +87,9 @@ impl Posting<'_> {
         }
         (review.state, review.verdict) = (verdict.state, Some((verdict.clone(), self.now_ms)));
         self.events.push(Event::Review(review.clone().into()));
+        if review.state == ReviewState::Allowed && review.key().is_none() {
+            self.pass_to_case(&review);
+        }
         self.add_review(review);
         Ok(())
     }

@@ -83,6 +83,8 @@ pub enum Purpose {
     Capture(Id),
     /// It returns money to the customer who paid the order with this id.
     Refund(Id),
+    /// It is a refund that answers the recall with this id.
+    Return(Id),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -201,6 +203,19 @@ impl Order {
         [&self.payer].into_iter().chain(self.payee())
     }
 
+    /// The recall that it answers.
+    pub fn case(&self) -> Option<Id> {
+        match self.purpose? {
+            Purpose::Return(case) => Some(case),
+            _ => None,
+        }
+    }
+
+    /// A return counts toward no limit of its payer's.
+    pub(crate) fn is_return(&self) -> bool {
+        self.case().is_some()
+    }
+
     /// A refund cannot be refunded.
     pub fn is_refundable_within_firm(&self) -> bool {
         let is_refund = matches!(self.purpose, Some(Purpose::Refund(_)));
@@ -261,12 +276,15 @@ impl Deal {
 
     /// Its order, if that counts toward an account's daily limit.
     pub(crate) fn accounts_order(&self) -> Option<&Order> {
-        self.spending_order().filter(|it| it.payer.is_account())
+        self.spending_order()
+            .filter(|it| it.payer.is_account() && !it.is_return())
     }
 
     /// The debits that count toward customers' daily limits.
     pub(crate) fn spends(&self) -> impl Iterator<Item = Leg<'_>> {
-        let own = self.spending_order().filter(|it| !it.payer.is_account());
+        let own = self
+            .spending_order()
+            .filter(|it| !it.payer.is_account() && !it.is_return());
         (own.map(|it| (&it.payer.customer, it.paid)).into_iter())
             .chain(self.trade.iter().map(|it| (&it.customer, it.gives)))
     }
@@ -336,7 +354,7 @@ impl Deal {
             .purpose?
         {
             Purpose::Request(id) | Purpose::Capture(id) => Some(id),
-            Purpose::Refund(_) => None,
+            Purpose::Refund(_) | Purpose::Return(_) => None,
         }
     }
 

@@ -4,6 +4,7 @@
 //! stay in rows that can be erased. A field called `details` holds the hash of such a row, whose salt is in that row.
 
 mod base;
+mod cases;
 mod customers;
 mod dealing;
 mod deals;
@@ -19,6 +20,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 pub use self::base::{BaseName, Carried, Chunk};
+pub use self::cases::{
+    CASE_EXTENSION_MS, CASE_LIFETIME_MS, CASE_OPENING_MS, CASES_PER_PARTNER, CASES_PER_REMITTANCE,
+    CaseAction, CaseOpening, CaseState, CaseStep, RecallReason, RefusalCode,
+};
 pub use self::customers::{Controls, Deposit, Profile, details_hash};
 pub(crate) use self::dealing::sponsor_of;
 pub use self::dealing::{AssetTerms, Breach, DealWith, Dealing, Pin};
@@ -66,6 +71,8 @@ pub enum Record {
     /// A refusal for lack of money. It counts only if the money is still lacking at the end of its own ledger, and otherwise
     /// does nothing. So it is true even if its author's books were behind.
     Shortfall(Refusal),
+    Case(Box<CaseOpening>),
+    CaseStep(CaseStep),
 }
 
 impl Record {
@@ -85,14 +92,16 @@ impl Record {
     /// to the programs of that time.
     pub(crate) fn since(&self) -> RecordsVersion {
         match self {
-            Record::Shortfall(_) => RecordsVersion::Two,
+            Record::Shortfall(_) | Record::Case(_) | Record::CaseStep(_) => RecordsVersion::Two,
             Record::Setting(setting) => setting.since(),
             Record::Base(chunk) => {
                 let items = chunk.items.iter().map(Carried::since);
                 items.max().unwrap_or(RecordsVersion::One)
             }
             Record::Erasure { customer } => two_if(customer.is_account()),
-            Record::Deal(deal) => two_if(deal.has_account()),
+            Record::Deal(deal) => {
+                two_if(deal.has_account() || deal.order.iter().any(Order::is_return))
+            }
             Record::Cancellation(it) => two_if(it.reason.is_some_and(Reason::is_new)),
             Record::Refusal(refusal) => two_if(refusal.is_new()),
             Record::Referral(it) => two_if(it.customer.is_account()),
@@ -116,7 +125,9 @@ impl Carried {
             Carried::Setting(setting) => setting.since(),
             Carried::Answer(_, answer) => two_if(match &**answer {
                 Answer::Refused(refusal) => refusal.is_new(),
-                Answer::Order(order, _) => order.parties().any(Party::is_account),
+                Answer::Order(order, _) => {
+                    order.parties().any(Party::is_account) || order.is_return()
+                }
                 _ => false,
             }),
             Carried::Received(it) => two_if(it.credit.customer.is_account()),

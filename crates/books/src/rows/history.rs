@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use trellis_ledger::{AssetId, Domain, Hash, PublicKey};
 
+use super::cases::Case;
 use super::head::Link;
 use super::intents::Intended;
 use super::payouts::Payout;
@@ -94,6 +95,8 @@ pub enum Event {
         balance: i128,
     },
     PartnerAdded(Pin),
+    /// It has become open, or has ended.
+    Case(Box<Case>),
 }
 
 /// All of one ledger, so that a database writes one row for them.

@@ -2,6 +2,7 @@
 //!
 //! A row's `changed` is the ledger of its last change. A request that came before that must not undo it.
 
+mod cases;
 mod head;
 mod history;
 mod intents;
@@ -9,6 +10,7 @@ mod narrow;
 mod payouts;
 mod tables;
 
+pub use self::cases::{Case, CaseCount, Counted};
 pub use self::head::{Account, Head, Link, Stage, Totals};
 pub use self::history::{Alarm, Counterparty, Entry, EntryKind, Event, Events, Holdings, Trouble};
 pub use self::intents::{Incoming, Intended, IntentState, Settlement};

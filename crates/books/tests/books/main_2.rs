@@ -18,6 +18,7 @@ mod nothing_gets_around_the_gate;
 mod only_a_result_ends_a_transfer;
 mod partners_keep_to_the_terms;
 mod payouts_pay_each_row_once;
+mod recalls_lock_and_return_once;
 mod records_are_secret_and_provable;
 mod requests_and_holds_are_paid_in_time_or_never;
 mod rows_are_fetched_ahead;

@@ -11,7 +11,7 @@ const PARTS: u64 = 3;
 
 macro_rules! on_each_table {
     ($action:ident, $to:expr, $from:expr, $with:expr) => {
-        on_each_table!($action, $to, $from, $with, customers, phones, addresses, balances, deposits, answers, transfers, received, claims, reviews, payouts, payout_parts, token_spending, settings, bases, chunks, intents, refusals, treasury_orders, takings, account_spending)
+        on_each_table!($action, $to, $from, $with, customers, phones, addresses, balances, deposits, answers, transfers, received, claims, reviews, payouts, payout_parts, token_spending, settings, bases, chunks, intents, refusals, treasury_orders, takings, account_spending, cases, case_counts)
     };
     ($action:ident, $to:expr, $from:expr, $with:expr, $($name:ident),+) => {{
         let Tables { $($name),+ } = &mut $to.tables;

@@ -96,6 +96,8 @@ fn the_stored_logs_have_every_kind_of_record() {
         Record::Ping => 14,
         Record::Treasury(_) => 15,
         Record::Shortfall(_) => 16,
+        Record::Case(_) => 17,
+        Record::CaseStep(_) => 18,
     };
     let mut seen = BTreeSet::new();
     for log in Log::all() {

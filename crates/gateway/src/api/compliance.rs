@@ -82,8 +82,12 @@ pub async fn audit_changes(
     Ok(response)
 }
 
-/// A verdict names only its review, and must be found by its customer too.
+/// A verdict names only its review, and a recall only its payment or its case. Each must be found by its customer too.
 async fn reviewed_customer(books: &Books, path: &str) -> Option<Text> {
+    if let Some((before, after)) = path.split_once("/recalls") {
+        let id = after.split('/').nth(1).or(before.rsplit('/').next())?;
+        return Some(books.party_to_recall(id).await?.key().clone());
+    }
     let (_, rest) = path.split_once("/reviews/")?;
     let review = books.review_row(rest.split('/').next()?).await;
     Some(review.ok()?.customer.key().clone())
@@ -169,7 +173,7 @@ pub async fn get_controls(
 
 /// Block a customer, end a block, or set a customer's limits
 ///
-/// Once a block has been answered, no gateway pays anything more for the customer. Without `daily_limits`, those stay as
+/// Once a block has been answered, no gateway pays anything more for the customer but a recall's return. Without `daily_limits`, those stay as
 /// they are, and `{}` removes them. Scope: `review`.
 #[utoipa::path(put, path = "/v1/customers/{customer}/controls", tag = "compliance", request_body = Controls,
     params(("customer" = String, Path, description = "An id or a phone number")),

@@ -76,7 +76,7 @@ async fn customer_body(api: &Api, viewer: &Caller, name: &str, uri: &Uri) -> Rep
             @if let Some(it) = &shown { (it.standing(&customer)) } @else { strong { "No record says whose money this is." } }
             @for line in &balances {
                 br; "They have " (money(&line.amount, &line.asset)) ", of which " (grouped(&line.under_review)) " is under review."
-                @if let Some(amount) = &line.on_hold { " Holds have reserved " (grouped(amount)) "." }
+                @if let Some(amount) = &line.on_hold { " Holds and recalls have reserved " (grouped(amount)) "." }
             }
         }
         @if let Some(notice) = shown.as_ref().and_then(|it| waiting.on_controls(id, it.controls.blocked)) { (notice) }

@@ -6,8 +6,8 @@ use utoipa::openapi::{Components, OpenApi, Paths};
 
 use crate::model::{
     CORE_QUESTIONS, ControlsEvent, CoreAnswers, CoreQuestion, Entry, FreezeEvent, Hold,
-    PartnerEvent, Payment, Payout, Proposal, RemittanceProposal, RequestToPay, Review, Screening,
-    Threshold, TreasuryOrder, TreasuryStatus,
+    PartnerEvent, Payment, Payout, Proposal, Recall, RecallStatus, RemittanceProposal,
+    RequestToPay, Review, Screening, Threshold, TreasuryOrder, TreasuryStatus,
 };
 
 const WEBHOOK: &str =
@@ -72,6 +72,7 @@ pub fn declare(document: &mut OpenApi) {
             ],
         ),
         (schema::<TreasuryOrder>(all), &TreasuryStatus::EVENTS),
+        (schema::<Recall>(all), &RecallStatus::EVENTS),
         (schema::<Threshold>(all), &["balance.low"]),
         (schema::<PartnerEvent>(all), &["partner.added"]),
         (schema::<ControlsEvent>(all), &["controls.changed"]),

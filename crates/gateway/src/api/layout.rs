@@ -51,6 +51,7 @@ fn frame(
         ("statements", "Statements"),
         ("webhooks", "Webhooks"),
         ("reviews", "Reviews"),
+        ("recalls", "Recalls"),
         ("customers", "Customers"),
         ("directory", "Directory"),
         ("audit", "Audit log"),

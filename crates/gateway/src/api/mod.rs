@@ -30,6 +30,9 @@ mod payments;
 mod payout_pages;
 mod payouts;
 mod probe;
+mod recall_forms;
+mod recall_pages;
+mod recalls;
 mod receipts;
 mod record_pages;
 mod records;
@@ -89,6 +92,7 @@ fn documented() -> Routes {
         .merge(merchants::routes())
         .merge(payouts::routes())
         .merge(treasury::routes())
+        .merge(recalls::routes())
         .merge(compliance::routes())
         .merge(records::routes())
         .merge(statement::routes())
@@ -120,6 +124,7 @@ impl Api {
             .merge(directory_pages::routes())
             .merge(merchant_pages::routes())
             .merge(treasury_pages::routes())
+            .merge(recall_pages::routes())
             .fallback(async || {
                 ErrorCode::NotFound.because("there is no such route; /openapi.json lists them")
             })

@@ -114,6 +114,9 @@ async fn payment(api: Shared, caller: Caller, InPath(id): InPath<String>) -> Rep
             ("Reference", text(&sent.reference)),
             ("Made", html! { (time(it.created_ms)) " UTC" }),
         ]))
+        @if (it.kind, it.status) == (PaymentKind::Remittance, PaymentStatus::Confirmed) && it.firm.as_ref() != Some(&api.firm) {
+            p { a href={ "/office/payments/" (it.id) "/recalls" } { "Recall it, or see its recalls" } }
+        }
         (parties(&it.details, &it.ivms101, it.details_lost))
         h2 { "In the books" }
         (facts([

@@ -125,14 +125,29 @@ pub async fn carry_out(
         Ok(read) => read,
         Err(error) => return Ok(form.not_done(error, again).await),
     };
-    let Keyed { posted, is_repeat } = act.choose_key(api, caller, form.posted).await?;
+    let pay = |key: String| async move {
+        (api.remittances
+            .refund(&caller.token, &key, id, &request, REPLY_TIME))
+        .await
+    };
+    pay_once(form, caller, &act, is_any(&payment.refundable), again, pay).await
+}
+
+/// Has `pay` make a refund under the key of that `act`. `again` is the form with what was typed into it.
+pub async fn pay_once<F: Future<Output = Reply<Payment>>>(
+    form: Form<'_>,
+    caller: &Caller,
+    act: &Act,
+    is_room: bool,
+    again: Markup,
+    pay: impl FnOnce(String) -> F,
+) -> Reply<Response> {
+    let Keyed { posted, is_repeat } = act.choose_key(form.api, caller, form.posted).await?;
     let form = Form {
         posted: &posted,
         ..form
     };
-    let answer =
-        (api.remittances).refund(&caller.token, posted.get("key"), id, &request, REPLY_TIME);
-    Ok(match answer.await {
+    Ok(match pay(posted.get("key").into()).await {
         Ok(refund) if refund.status == PaymentStatus::Expired => {
             let verdict = html! {
                 p.verdict.bad role="alert" { strong { "The refund has expired." } " No money moved, and you can make it again." }
@@ -144,10 +159,10 @@ pub async fn carry_out(
             ..form
         }
         .done(),
-        Ok(_) => act.show_repeat(&form, is_any(&payment.refundable)).await?,
+        Ok(_) => act.show_repeat(&form, is_room).await?,
         Err(error) => match (error.code, is_repeat) {
             (ErrorCode::KeyReused, _) | (ErrorCode::Held | ErrorCode::Declined, true) => {
-                act.show_repeat(&form, is_any(&payment.refundable)).await?
+                act.show_repeat(&form, is_room).await?
             }
             _ => form.not_done(error, again).await,
         },

@@ -22,6 +22,7 @@ use crate::office::Office;
 use crate::orders::Orders;
 use crate::payouts::Payouts;
 use crate::policy::InForce;
+use crate::recalls::Recalls;
 use crate::receipts::Receipts;
 use crate::remittances::Remittances;
 use crate::treasury::Treasury;
@@ -39,6 +40,7 @@ pub struct Api {
     pub remittances: Arc<Remittances>,
     pub payouts: Arc<Payouts>,
     pub treasury: Arc<Treasury>,
+    pub recalls: Arc<Recalls>,
     pub forgotten: ForgottenKeys,
     pub office: Office,
     pub receipts: Receipts,

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use trellis_books::records::{Received, Review, Reviewed, Setting, TreasuryOrder};
 use trellis_books::rows::{
-    AccountSpending, Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits,
-    InForce, Intended, IntentState, Payout, PayoutPart, Refused, Taking, TokenSpending, Transfer,
+    AccountSpending, Address, Answered, Balance, BaseSeen, Case, CaseCount, ChunkSeen, Claimed,
+    Customer, Deposits, InForce, Intended, IntentState, Payout, PayoutPart, Refused, Taking,
+    TokenSpending, Transfer,
 };
 use trellis_books::{Table, Tables};
 
@@ -63,6 +64,9 @@ listed! {
     Customer = |it| json!({ "ledger": it.changed, "customer": it.profile, "controls": it.controls });
     Review = |it| json!({ "review": it });
     TreasuryOrder = |it| json!({ "treasury_order": format!("tre_{}", it.id), "order": it });
+    Case = |it| json!({
+        "recall": format!("rec_{}", it.opening.id()), "opening": it.opening, "state": it.state, "locked": it.locked.to_string(),
+    });
     Payout = |it| json!({
         "payout": format!("po_{}", it.id()), "order": it.order, "approved_by": it.approved_by,
         "pause": it.pause, "is_cancelled": it.is_cancelled, "paid_rows": it.counts.paid,
@@ -77,7 +81,7 @@ listed! {
         _ => Some(json!({ "ledger": it.changed, "setting": it.setting })),
     };
     // These change only together with one of the above, or with an entry.
-    AccountSpending, Address, Balance, BaseSeen, ChunkSeen, Claimed, Deposits, PayoutPart, Received, Refused, Taking, TokenSpending, Transfer = |_| None;
+    AccountSpending, Address, Balance, BaseSeen, CaseCount, ChunkSeen, Claimed, Deposits, PayoutPart, Received, Refused, Taking, TokenSpending, Transfer = |_| None;
 }
 
 /// Copies every row, and each entry that no answer tells of.

@@ -153,7 +153,7 @@ fn show_order(
         Some(Purpose::Refund(of)) => {
             (payment.kind, payment.refund_of) = (PaymentKind::Refund, Some(format!("pay_{of}")))
         }
-        None => {}
+        Some(Purpose::Return(_)) | None => {}
     }
     payment
 }

@@ -4,8 +4,8 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_books::records::{Answer, Received, Review, ReviewState, Setting, SettingName, Status};
 use trellis_books::rows::{
-    AccountSpending, Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits,
-    InForce, Taking, TokenSpending, Transfer,
+    AccountSpending, Address, Answered, Balance, BaseSeen, CaseCount, ChunkSeen, Claimed, Customer,
+    Deposits, InForce, Taking, TokenSpending, Transfer,
 };
 use trellis_books::{Row, Table, Tables, Text};
 use trellis_ledger::AssetId;
@@ -45,7 +45,7 @@ pub trait Stored: Row<Key: BorshSerialize> {
 /// Runs `$action` with each as `$table`. The pattern has no `..`, so a new table cannot be left out.
 macro_rules! on_each_table {
     ($tables:expr, $table:ident => $action:expr) => {
-        on_each_table!($tables, $table => $action, customers, addresses, balances, deposits, answers, transfers, received, claims, reviews, payouts, payout_parts, token_spending, settings, bases, chunks, intents, refusals, treasury_orders, takings, account_spending)
+        on_each_table!($tables, $table => $action, customers, addresses, balances, deposits, answers, transfers, received, claims, reviews, payouts, payout_parts, token_spending, settings, bases, chunks, intents, refusals, treasury_orders, takings, account_spending, cases, case_counts)
     };
     ($tables:expr, $table:ident => $action:expr, $($name:ident),+) => {{
         let Tables { phones: _, $($name),+ } = $tables;
@@ -292,6 +292,7 @@ stored_plainly! {
     Claimed: "posted_claims",
     TokenSpending: "posted_token_spending",
     Taking: "posted_takings",
+    CaseCount: "posted_case_counts",
     AccountSpending: "posted_account_spending",
     InForce: "posted_settings",
     BaseSeen: "posted_bases",

@@ -143,6 +143,7 @@ fn tables_of(event: &Event) -> &'static [&'static str] {
         Event::Payout(it) if it.counts.paid > 0 => &["posted_payouts", "posted_payout_parts"],
         Event::Payout(_) => &["posted_payouts"],
         Event::Intent(_) => &["posted_intents"],
+        Event::Case(_) => &["posted_cases"],
         Event::Treasury(_) => &["posted_treasury_orders"],
         Event::Controls(_) | Event::Freeze { .. } | Event::LowBalance { .. } => &[],
         Event::PartnerAdded(_) => &["posted_settings"],

@@ -34,6 +34,7 @@ const TABLES: &[(i64, &str)] = &[
     (1150, "partner_accounts desk_penalties"),
     (1250, "posted_takings"),
     (2100, "posted_account_spending"),
+    (2300, "posted_cases posted_case_counts"),
 ];
 /// SQLite has these in files of their own.
 const BESIDE_SQLITE: [&str; 2] = ["promise", "owed_blocks"];

@@ -7,6 +7,7 @@
 //! Any other final answer, a refusal too, is recorded under the key, and every copy of the request gets the same.
 
 mod answers;
+mod cases;
 mod customers;
 mod erasing;
 mod intents;
@@ -81,6 +82,7 @@ pub fn unrecorded(decision: Decision) -> ApiError {
         Decision::TooManyRefusals => ErrorCode::TryLater.because(
             "it would be refused or held, and too many have been just now; send the same request again in 10 s",
         ),
+        Decision::TooManyCases => ErrorCode::TryLater.because("too many of that firm's recalls are open"),
         Decision::PhoneTaken => ErrorCode::PhoneTaken.because("another customer has that phone number; take it from that one first"),
         Decision::PhoneInDoubt => ApiError::phone_in_doubt(),
         Decision::NotThePool => ErrorCode::BadRequest.because("only the customer that [core] names as its `pool` has accounts"),

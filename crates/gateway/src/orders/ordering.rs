@@ -6,7 +6,9 @@ use serde::Serialize;
 use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
-use trellis_books::records::{Attempt, Destination, Key, Order, Reason, Referral, Refusal, Review};
+use trellis_books::records::{
+    Attempt, Destination, Key, Order, Purpose, Reason, Referral, Refusal, Review,
+};
 use trellis_books::rows::Answered;
 use trellis_books::{
     Authority, Credential, Decision, Grounds, Money, Party, Placement, Request, Text,
@@ -35,6 +37,8 @@ pub struct Ordering {
     pub came: Instant,
     /// Unless the look that cleared it has shown that it has had no review, and is no payout's row.
     pub may_have_waited: bool,
+    /// What its order settles, if the gate must know that from the start.
+    pub purpose: Option<Purpose>,
     pub(super) asked: HeldRequest,
     /// Once it is known.
     attempt: Option<Attempt>,
@@ -90,7 +94,7 @@ impl Ordering {
             quote: None,
             reference: Vec::new(),
             details: None,
-            purpose: None,
+            purpose: self.purpose,
         };
         Placement {
             deadline_ms: self.deadline_ms,
@@ -140,6 +144,7 @@ impl Orders {
             account: None,
             deadline_ms: None,
             may_have_waited: true,
+            purpose: None,
         })
     }
 

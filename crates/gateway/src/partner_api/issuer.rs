@@ -21,7 +21,7 @@ const USED_REFERENCE: &str = "that bank reference has been used";
 
 pub struct Issuer {
     pub(super) books: Arc<Books>,
-    orders: Arc<Orders>,
+    pub(super) orders: Arc<Orders>,
     reserve: Option<Text>,
     assets: Vec<String>,
 }

@@ -4,6 +4,7 @@ mod allowance;
 mod authorized;
 mod authorizer;
 mod beneficiaries;
+mod cases;
 mod desk;
 mod guesses;
 mod holders;
@@ -36,6 +37,7 @@ use trellis_net::Connection;
 use self::allowance::{Allowance, FAILED_QUESTION_BYTES, LEAST_QUESTION_BYTES};
 pub use self::authorizer::Authorizer;
 use self::beneficiaries::Paid;
+use self::cases::Cases;
 pub use self::desk::Desk;
 pub use self::issuer::Issuer;
 pub use self::payee::Payees;
@@ -95,6 +97,7 @@ impl PartnerServer {
                 account: AccountTag::own(&authorizer.books),
                 version: VERSION,
                 has_sessions: true,
+                has_recalls: true,
             },
             key,
             authorizer,
@@ -282,6 +285,15 @@ impl PartnerServer {
             Question::Treasury(notice) => {
                 boxed(async move { self.issuer.hear(firm, &notice).await })
             }
+            Question::Case(notice) => boxed(async move {
+                let (orders, partners) = (&self.issuer.orders, &self.authorizer.partners);
+                let cases = Cases {
+                    books,
+                    orders,
+                    partners,
+                };
+                cases.hear(firm, &notice).await
+            }),
             Question::Quote(wanted) => boxed(async move {
                 let (came, grounds) = &now()?;
                 desk.quote(

@@ -20,7 +20,7 @@ use super::by_partner::ByPartner;
 use super::contact::Contact;
 use super::contacts::Contacts;
 use super::health::Health;
-use super::identity::{Certificate, Identity, Impostor};
+use super::identity::{Certificate, Envelope, Identity, Impostor};
 use super::link::{Json, Link, OTHER_ACCOUNT, as_ours, unavailable};
 use super::messages::{HOLDING_TIME, MOST_QUESTIONS, Match, Question, VERSION};
 use super::offer::{Acceptance, Beneficiary, Offer};
@@ -88,6 +88,8 @@ struct Partner {
     patient: mpsc::Sender<Asked>,
     /// For patient questions that are asked again. Their ledger is next, and would end the wait of new ones in their message.
     again: mpsc::Sender<Asked>,
+    /// For recalls, which each wait for a ledger of their own.
+    cases: mpsc::Sender<Asked>,
     /// When it was last slow to accept an offer.
     slow_at: Mutex<Option<Instant>>,
 }
@@ -99,11 +101,11 @@ pub struct Partners {
     pub health: ByPartner<Health>,
     pub contacts: Contacts,
     first_listed: BTreeSet<String>,
-    identity: Arc<Identity>,
+    pub(super) identity: Arc<Identity>,
     http: reqwest::Client,
     /// For published URLs.
     public_http: reqwest::Client,
-    books: Arc<Books>,
+    pub(super) books: Arc<Books>,
     pub policy: InForce,
 }
 
@@ -270,6 +272,17 @@ impl Partners {
         self.ask(issuer, &Question::Treasury(notice)).await
     }
 
+    pub(super) async fn ask_about_case(
+        &self,
+        firm: &str,
+        notice: Envelope,
+    ) -> Reply<Option<Envelope>> {
+        if !self.partner(firm).await?.link.has_recalls().await? {
+            return Ok(None);
+        }
+        (self.ask_in(firm, |it| &it.cases, &Question::Case(notice.into()))).await
+    }
+
     pub async fn quote(&self, desk: &str, wanted: Wanted) -> Reply<DeskQuote> {
         self.check_listed(desk)?;
         let quote: DeskQuote = self.ask(desk, &Question::Quote(wanted)).await?;
@@ -391,7 +404,7 @@ impl Partners {
         let link = Arc::new(Link::new(
             firm, contact, health, cards, identity, http, books,
         ));
-        let [prompt, patient, again] = [PROMPT, PATIENT, PATIENT].map(|lane| {
+        let [prompt, patient, again, cases] = [PROMPT, PATIENT, PATIENT, PATIENT].map(|lane| {
             let (outbox, waiting) = mpsc::channel(WAITING_QUESTIONS);
             tokio::spawn(send_all(firm.into(), link.clone(), lane, waiting));
             outbox
@@ -402,6 +415,7 @@ impl Partners {
             prompt,
             patient,
             again,
+            cases,
             slow_at: Mutex::default(),
         })
     }

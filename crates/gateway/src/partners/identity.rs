@@ -111,7 +111,7 @@ pub enum Impostor {
     Stale,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
     pub certificate: Certificate,
     pub sent_ms: u64,
@@ -126,6 +126,8 @@ pub enum Context<'a> {
     RequestTo(&'a str),
     /// The request with that signature.
     ReplyTo(Signature),
+    /// What that firm may keep, and show to others.
+    StatementFor(&'a str),
 }
 
 pub struct Identity {

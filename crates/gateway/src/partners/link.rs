@@ -183,6 +183,15 @@ impl Link {
         Ok(greeting)
     }
 
+    /// A firm that had none is asked anew, since it may have been upgraded.
+    pub async fn has_recalls(&self) -> Reply<bool> {
+        if self.greeting().await?.has_recalls {
+            return Ok(true);
+        }
+        let hello = self.exchange::<Greeting>(&Message::Hello, Duration::ZERO);
+        Ok(hello.await?.0.has_recalls)
+    }
+
     pub async fn prices(&self, since: u64) -> Reply<Option<PriceList>> {
         Ok(self
             .exchange(&Message::Prices { since }, HOLDING_TIME)

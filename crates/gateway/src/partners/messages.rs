@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::identity::Envelope;
 use super::offer::{AccountTag, Offer};
 use super::privacy::EncryptionKey;
 use super::quote::Wanted;
@@ -80,6 +81,8 @@ pub enum Question {
     Reserve,
     /// Gets a `TreasuryReport`.
     Treasury(TreasuryNotice),
+    /// It has a signed `CaseNotice`, and gets a signed `CaseReport`, or null while the firm's records are of version 1.
+    Case(Box<Envelope>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -91,6 +94,9 @@ pub struct Greeting {
     /// Whether it reads the private messages of a [session](super::session).
     #[serde(default)]
     pub has_sessions: bool,
+    /// Whether it knows [`Question::Case`]. One that it does not know would spoil a whole message.
+    #[serde(default)]
+    pub has_recalls: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -107,6 +113,7 @@ impl Question {
             | Question::Scan(_)
             | Question::Reserve
             | Question::Treasury(_)
+            | Question::Case(_)
             | Question::Beneficiary { .. }
             | Question::Recall(_) => true,
             Question::Quote(_) => false,

@@ -14,6 +14,7 @@
 
 mod by_partner;
 mod cards;
+mod cases;
 mod client;
 mod contact;
 mod contacts;
@@ -32,6 +33,7 @@ mod unpaid;
 
 pub use self::by_partner::ByPartner;
 pub use self::cards::Cards;
+pub use self::cases::{CaseNotice, CaseReport, Signed};
 pub use self::client::Partners;
 pub use self::contacts::Contacts;
 pub use self::identity::{Certificate, Context, Envelope, Identity, Impostor, MAX_AGE_MS};

@@ -6,10 +6,10 @@ use std::collections::HashSet;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 use trellis_books::records::{
-    Controls, PauseCause, PayoutAction, Profile, Reason, Review, ReviewState, Setting, Steering,
-    TreasuryKind, TreasuryOrder, TreasuryState,
+    CaseAction, CaseStep, Controls, PauseCause, PayoutAction, Profile, Reason, Review, ReviewState,
+    Setting, Steering, TreasuryKind, TreasuryOrder, TreasuryState,
 };
-use trellis_books::rows::{Customer, InForce, Payout, PayoutStatus};
+use trellis_books::rows::{Case, Customer, InForce, Payout, PayoutStatus};
 use trellis_books::{Authority, Change, Party, Request, Text};
 
 use super::lost_refusals;
@@ -35,6 +35,7 @@ pub async fn decide_again(engine: &Engine) -> Result<(), SetupError> {
     ask_for_each(engine, stop_payout).await?;
     ask_for_each(engine, hold_back).await?;
     ask_for_each(engine, end_order).await?;
+    ask_for_each(engine, lock_again).await?;
     ask_all(engine, lost_refusals::of_reviews(&engine.books).await).await?;
     ask_all(engine, lost_refusals::of_redemptions(&engine.books).await).await
 }
@@ -193,6 +194,20 @@ fn hold_back((former, present): (Review, Option<Review>)) -> Option<Request> {
     })?;
     let (verdict, _) = former.verdict?;
     (verdict.state != ReviewState::Allowed).then_some(Request::Verdict(verdict))
+}
+
+/// Also if the case had ended, since its return may be lost.
+fn lock_again((former, present): (Case, Option<Case>)) -> Option<Request> {
+    let present = present?;
+    let had_more = former.locked > present.locked || former.awaits_review && !present.awaits_review;
+    (had_more || former.payment != present.payment).then(|| {
+        Request::CaseStep(CaseStep {
+            case: present.opening.id(),
+            action: CaseAction::Lock { more: 0 },
+            by: None,
+            statement: None,
+        })
+    })
 }
 
 /// The ends that moved nothing on the ledger hold again. An issuer has paid a completed redemption through its bank.

@@ -63,7 +63,7 @@ impl Remittances {
             &mut placement.order,
             self.books.address(),
         );
-        order.purpose = remittance.request.pays_request.map(Purpose::Request);
+        order.purpose = (order.purpose).or(remittance.request.pays_request.map(Purpose::Request));
         let unowned = self.check_owner(order).await?;
         let as_of = sender.as_of;
         let announcement = self

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::json;
-use trellis_books::Credential;
-use trellis_books::records::Destination;
+use trellis_books::records::{Destination, Purpose};
+use trellis_books::{Credential, Id};
 
 use super::Remittances;
 use super::planning::Remittance;
@@ -46,6 +46,19 @@ impl Remittances {
         request: &RefundRequest,
         wait: Duration,
     ) -> Reply<Payment> {
+        (self.send_back(token, key, reference, request, None, wait)).await
+    }
+
+    /// The same, and with a `case` it is the return that answers that recall.
+    pub async fn send_back(
+        self: &Arc<Self>,
+        token: &Credential,
+        key: &str,
+        reference: &str,
+        request: &RefundRequest,
+        case: Option<Id>,
+        wait: Duration,
+    ) -> Reply<Payment> {
         if let Some(of) = read_id("pay_", reference) {
             return self.orders.refund(token, key, of, request).await;
         }
@@ -55,11 +68,12 @@ impl Remittances {
         let to = original
             .payer
             .map_or(credit.firm.to_string(), |it| it.address());
-        let subject =
-            json!({ "refund_of": reference, "firm": credit.firm, "to": to, "request": request });
-        let it = self
+        let recall = case.map(|id| format!("rec_{id}"));
+        let subject = json!({ "refund_of": reference, "firm": credit.firm, "to": to, "request": request, "recall": recall });
+        let mut it = self
             .orders
             .begin(token, key, PaymentKind::Refund, &subject, wait)?;
+        it.purpose = case.map(Purpose::Return);
         let whole = || assets.format(credit.money.asset, credit.money.amount);
         let remittance = RemittanceRequest {
             from: credit.customer.customer.to_string(),

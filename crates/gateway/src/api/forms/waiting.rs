@@ -2,7 +2,8 @@
 
 use maud::{Markup, html};
 use trellis_books::records::{
-    PayoutAction, Purpose, Record, ReviewState, Setting, TreasuryKind, TreasuryState,
+    CaseAction, CaseState, PayoutAction, Purpose, Record, ReviewState, Setting, TreasuryKind,
+    TreasuryState,
 };
 
 use crate::api::layout::{money, words};
@@ -96,6 +97,23 @@ impl<'a> Waiting<'a> {
                     _ => None,
                 }
             }
+            _ => None,
+        })
+    }
+
+    pub fn on_recall(&self, id: &str) -> Option<Markup> {
+        self.first(|record| match record {
+            Record::CaseStep(it) if id.ends_with(&it.case.to_string()) => match it.action {
+                CaseAction::Lock { .. } => Some("lock its money"),
+                CaseAction::Extend => Some("extend it"),
+                CaseAction::Become(CaseState::Refused(_)) => Some("refuse it"),
+                CaseAction::Become(CaseState::Withdrawing | CaseState::Withdrawn) => {
+                    Some("withdraw it")
+                }
+                _ => None,
+            },
+            Record::Deal(deal) => (id.ends_with(&deal.order.as_ref()?.case()?.to_string()))
+                .then_some("return its money"),
             _ => None,
         })
     }

@@ -8,6 +8,7 @@ const VOID: &str = "Asked to void the hold {%}";
 const TREASURY: &str =
     "Asked for a treasury order|: a {kind}| of {amount} {asset}| for {customer}| at {issuer}";
 const WITHDRAW: &str = "Asked to cancel the treasury order {%}";
+const RECALL: &str = "Asked to recall| {amount} of| the payment {%}|, with the reason {reason}|, and the note {note}";
 const REPLAY: &str = "Asked to replay webhooks";
 
 /// Words of a phrase, each with another that people search for.
@@ -58,6 +59,14 @@ const PHRASES: &[(&str, &str)] = &[
     ("POST /office/treasury/orders/%", "Asked to decide the treasury order {%}|: {decision}|, with the note {note}"),
     ("PUT /v1/treasury/thresholds/%/%", "Asked to set a threshold for {%}| to {below}"),
     ("POST /office/treasury/thresholds", "Asked to set a threshold| for {customer}| to {below} {asset}"),
+    ("POST /v1/payments/%/recalls", RECALL),
+    ("POST /office/payments/%/recalls", RECALL),
+    ("POST /v1/recalls/%/withdraw", "Asked to withdraw the recall {%}"),
+    ("POST /v1/recalls/%/lock", "Asked to lock the money of the recall {%}"),
+    ("POST /v1/recalls/%/extend", "Asked to extend the recall {%}"),
+    ("POST /v1/recalls/%/return", "Asked to return| {amount} for| the recall {%}"),
+    ("POST /v1/recalls/%/refuse", "Asked to refuse the recall {%}|, with the code {code}"),
+    ("POST /office/recalls/%", "Asked to decide the recall {%}|: {decision}| {amount}|, with the code {code}"),
     ("gave a form its key", "Sent a form under the key {idempotency_key}"),
     ("ordered a payout", "Ordered a payout| of {amount} {asset}| from {from}"),
     ("looked up a payee", "Looked up the payee| {payee}"),

@@ -215,6 +215,7 @@ impl Books {
             Event::Payout(payout) => vec![payout.order.total.asset],
             Event::Freeze { asset, .. } => vec![*asset],
             Event::Intent(row) => vec![row.intent.money.asset],
+            Event::Case(row) => vec![row.opening.money.asset],
             Event::Treasury(row) => vec![row.money.asset],
             Event::LowBalance { threshold, .. } => vec![threshold.below.asset],
             _ => Vec::new(),
@@ -235,6 +236,10 @@ impl Books {
                 Event::Intent(row) => {
                     let (kind, data) = self.intent_event(row);
                     bodies.extend([it.told_as(kind, data)])
+                }
+                Event::Case(row) => {
+                    let recall = self.show_case(row);
+                    bodies.extend([it.told_as(recall.status.event(), recall)]);
                 }
                 Event::Treasury(row) => {
                     let order = self.show_treasury_order(row);

@@ -1,0 +1,4 @@
+import { sqliteFile } from "./processes.js";
+import { testRecalls } from "./recalling.js";
+
+testRecalls(sqliteFile);
