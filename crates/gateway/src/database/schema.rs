@@ -188,9 +188,13 @@ async fn lock(session: &mut Session, tables: &[Tallied]) -> Result<()> {
             SELECT FROM pg_locks JOIN pg_database ON oid = database WHERE datname = current_database() AND mode = 'ShareUpdateExclusiveLock');",
         false => "",
     };
+    // A migration may need a table to itself. A busy twin always has a transaction that has read that table, and waits for one of
+    // the locks below. Each reads `admission` first, so there they wait with nothing in hand.
+    let will_migrate = !session.is_up_to_date().await? && session.has_table("admission").await?;
+    let hold_twins = if will_migrate { "LOCK admission;" } else { "" };
     let names = Vec::from_iter(tables.iter().map(|it| it.0)).join(", ");
     let sql = format!(
-        "SET LOCAL lock_timeout = '500ms'; {outwait_autovacuum}
+        "SET LOCAL lock_timeout = '500ms'; {outwait_autovacuum} {hold_twins}
          LOCK posted_head IN EXCLUSIVE MODE; LOCK {names} IN SHARE ROW EXCLUSIVE MODE"
     );
     session.script(&sql).await.map(drop)
