@@ -84,6 +84,16 @@ func decodeLedger(t *testing.T, raw []byte) (ledger Ledger) {
 
 func TestAChainWithAccountsReplaysByTheText(t *testing.T) {
 	v, _ := readVectors(t)
+	replayAccounts(t, v)
+}
+
+func TestAChainWithGuardsReplaysByTheText(t *testing.T) {
+	v, _ := readVectors(t)
+	v.Accounts = v.Guards
+	replayAccounts(t, v)
+}
+
+func replayAccounts(t *testing.T, v vectors) {
 	chain := withAccounts(t, v, -1)
 	for i, ledger := range v.Accounts.Ledgers {
 		var changed []hexBytes

@@ -63,6 +63,7 @@ type vectors struct {
 		ID, Map Hash
 	}
 	Accounts accountVectors
+	Guards   accountVectors
 	Ceilings struct {
 		Genesis, Ledger string
 		Rulebook        Rulebook

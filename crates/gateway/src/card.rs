@@ -121,6 +121,7 @@ impl fmt::Display for Card {
 
 #[cfg(test)]
 mod tests {
+    use trellis_ledger::SecretKey;
     use trellis_ledger::accounts::MAX_URL_BYTES;
 
     use super::*;
@@ -141,5 +142,32 @@ mod tests {
         assert!(url.len() <= MAX_URL_BYTES);
         assert_eq!(Card::read(&url), Some(card));
         assert_eq!(Card::read(&url[..url.len() - 4]), None);
+    }
+
+    /// Cards stay on the ledger, and admins' claims in certificates.
+    #[test]
+    fn a_card_and_its_claim_are_pinned() {
+        let key = |byte| PublicKey([byte; 32]);
+        let admin = SecretKey::from_seed([1; 32]);
+        let rest = "ohlVEsqRdTZVA6rRdqI0E1Fj2FghZzvVlpYXqv5Ltq4PWbL6Ev4ZWxz2AuvINmVhYH4D3SZEXcPWZOrjShKsAQ43v8pdxLkGFogsoI10yiet5LwnHHj2TbHG9DewOtAN";
+        let countries = [
+            ("none", Country::None),
+            ("several", Country::Several),
+            (
+                "+254",
+                Country::of(&["+2547".to_owned().try_into().unwrap()]),
+            ),
+        ];
+        for (word, country) in countries {
+            let card = Card {
+                firm: "shop.north".into(),
+                country,
+                claim: admin.sign(&claim_digest(&Hash([2; 32]), "shop.north", key(3))),
+                keys: [4, 5].map(|it| KeyHash::of(key(it))).into(),
+            };
+            let url = format!("https://card.invalid/shop.north/{word}/{rest}");
+            assert_eq!(card.to_string(), url);
+            assert_eq!(Card::read(&url), Some(card));
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! With protocol 4, a debit in an asset that can be frozen waits for no witness.
 
-use trellis_books::records::Reason;
+use trellis_books::records::{Destination, Order, Reason};
 use trellis_books::*;
 use trellis_ledger::accounts::{MAX_STEPS, Step, Transfer};
 use trellis_ledger::{AssetId, Payment};
@@ -102,4 +102,31 @@ fn a_guard_has_room_in_an_append_that_is_full_of_steps() {
     let steps = append.view().append().unwrap().steps;
     assert!(steps.len() == MAX_STEPS && matches!(steps.last(), Some(Step::Guard { .. })));
     it.accept(&[append]);
+}
+
+/// Gateways from before guards would not find the freeze in it.
+#[test]
+fn an_issuers_freeze_has_no_guard_from_a_debit_that_waits() {
+    let mut it = scene();
+    let placed = |placement: Placement| just_come(Request::Order(placement.into()));
+    let quoted = |key| {
+        placed(Placement::new(Order {
+            quote: Some(id("quote")),
+            ..order(key, "ann", Destination::Customer(party("bob")), usd(1))
+        }))
+    };
+    let (owner, frozen) = (key("suspect").public(), true);
+    let to = Destination::Freeze { owner, frozen };
+    let freeze = placed(Placement {
+        freeze: Some(Freezing {
+            issuer: key("wallet"),
+            owners: vec![owner],
+        }),
+        ..Placement::new(order("freeze", "ann", to, kes(0)))
+    });
+    it.at(NORTH).decide_on_grounds(&[quoted("first")]);
+    let (decisions, append) = it.at(NORTH).decide_on_grounds(&[quoted("second"), freeze]);
+    assert_eq!(decisions, [Decision::Wait, Decision::Recorded]);
+    let append = append.unwrap().view().append().unwrap();
+    assert_eq!((append.freezes.len(), append.steps), (1, vec![]));
 }

@@ -542,4 +542,13 @@ mod tests {
         let understated = [&100u32.to_le_bytes(), &packed[4..]].concat();
         assert!(unpack_within(&understated, 5_000).is_err());
     }
+
+    #[test]
+    fn a_packed_download_is_pinned() {
+        assert_eq!(PACKED_CODING, "trellis-lz4");
+        // Its length, and an LZ4 block: three bytes, twelve copied from three back, and five more.
+        let packed = b"\x14\0\0\0\x38abc\x03\0\x50 done";
+        let unpacked = unpack_within(packed, 20).unwrap().unwrap();
+        assert_eq!(unpacked, b"abcabcabcabcabc done");
+    }
 }

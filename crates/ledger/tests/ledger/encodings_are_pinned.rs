@@ -338,6 +338,7 @@ fn vectors() -> Value {
         "occasion": occasion(),
         "precedents": precedents(),
         "accounts": crate::accounts::vectors(),
+        "guards": crate::accounts::guards(),
     })
 }
 

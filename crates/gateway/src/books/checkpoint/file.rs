@@ -122,3 +122,63 @@ impl<'a> Reader<'a> {
         borsh::from_slice(&part)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trellis_books::rows::Link;
+    use trellis_ledger::PublicKey;
+
+    use super::*;
+
+    const NETWORK: Hash = Hash([1; 32]);
+    /// As release 0.3.0 wrote [`parts`]. It is never written anew.
+    const PINNED: &[u8] = include_bytes!("pinned.bin");
+
+    fn parts() -> [Part; 3] {
+        let (sequence, hash) = (9, Hash([3; 32]));
+        let (value, since_ms) = (4, 5);
+        let beginning = Part::Beginning {
+            head: Head::new(PublicKey([2; 32]), Link { sequence, hash }).into(),
+            checksum: Sum { value, since_ms },
+            rows: 1,
+        };
+        let (table, json) = ("posted_days".into(), r#"[{"day":7}]"#.into());
+        [beginning, Part::Rows { table, json }, Part::End]
+    }
+
+    /// The parts up to the end, encoded.
+    fn read(bytes: &[u8], seed: u8, network: Hash) -> io::Result<Vec<Vec<u8>>> {
+        let (file, keys) = (
+            tempfile::NamedTempFile::new()?,
+            Keys::from_seed(&[seed; 32]),
+        );
+        fs::write(&file, bytes)?;
+        let (mut reader, mut parts) = (Reader::open(file.path(), &keys, network)?, Vec::new());
+        while parts.last() != Some(&encode(&Part::End)) {
+            parts.push(encode(&reader.read()?));
+        }
+        Ok(parts)
+    }
+
+    #[test]
+    fn a_checkpoints_file_is_pinned() {
+        assert_eq!(
+            read(PINNED, 7, NETWORK).unwrap(),
+            parts().map(|it| encode(&it))
+        );
+    }
+
+    #[test]
+    fn none_is_read_that_is_changed_anywhere_or_cut_short_or_of_other_books() {
+        for place in 0..PINNED.len() {
+            assert!(read(&PINNED[..place], 7, NETWORK).is_err(), "{place}");
+            for bits in [1, 0x80] {
+                let mut changed = PINNED.to_vec();
+                changed[place] ^= bits;
+                assert!(read(&changed, 7, NETWORK).is_err(), "{place}");
+            }
+        }
+        assert!(read(PINNED, 8, NETWORK).is_err());
+        assert!(read(PINNED, 7, Hash([0; 32])).is_err());
+    }
+}

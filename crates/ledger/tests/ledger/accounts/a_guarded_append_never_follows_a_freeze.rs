@@ -14,12 +14,12 @@ fn network(protocol: u16) -> Network {
 }
 
 /// By a writer that has posted every ledger.
-fn guarded(net: &Network, asset: AssetId) -> Payment {
+pub fn guarded(net: &Network, asset: AssetId) -> Payment {
     let since_ms = net.state().tip().close_time_ms;
     net.append("north", vec![Step::Guard { asset, since_ms }])
 }
 
-fn freeze(net: &Network, frozen: bool) -> Payment {
+pub fn freeze(net: &Network, frozen: bool) -> Payment {
     let (asset, owner) = (EUR, key("a customer").public());
     net.order(
         "east",

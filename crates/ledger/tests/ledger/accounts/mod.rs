@@ -14,5 +14,5 @@ mod transfers_settle_whole_or_not_at_all;
 mod vectors;
 mod wallets_deal_with_accounts;
 
-pub use vectors::vectors;
+pub use vectors::{guards, vectors};
 mod money_goes_only_to_keys_with_a_holder;

@@ -6,6 +6,7 @@ use trellis_ledger::accounts::*;
 use trellis_ledger::trust::Change;
 use trellis_ledger::*;
 
+use super::a_guarded_append_never_follows_a_freeze::{freeze, guarded};
 use super::malformed_actions_are_refused::cases;
 use super::network::*;
 use super::only_sponsors_open_and_rekey::{open_wests, replace_west};
@@ -253,5 +254,33 @@ pub fn vectors() -> Value {
         "ledgers": ledgers_json(&net),
         "refusals": refusals,
         "sealed": SealedAccounts::of(net.state()),
+    })
+}
+
+/// The section `guards`: another chain, which moves to protocol 4 and then has a freeze.
+pub fn guards() -> Value {
+    let mut story = Story {
+        net: Network::at_protocol(GUARDS_PROTOCOL - 1),
+        refusals: Vec::new(),
+    };
+    story.net.set_up();
+    let early = guarded(&story.net, EUR);
+    story.refuse(std::slice::from_ref(&early));
+    let mut charter = story.net.state().rulebook().charter.clone();
+    charter.protocol = GUARDS_PROTOCOL;
+    (story.net).pass(Change::Amend(Amendment::SetCharter(charter)), &[]);
+    story.refuse(&[early]);
+    story.net.accept(&[guarded(&story.net, EUR)]);
+    let stale = guarded(&story.net, EUR);
+    story.net.accept(&[freeze(&story.net, true)]);
+    story.refuse(&[stale]);
+    story.net.accept(&[guarded(&story.net, EUR)]);
+
+    let Story { net, refusals } = story;
+    json!({
+        "genesis": hex::encode(encode(&net.world.genesis)),
+        "ledgers": ledgers_json(&net),
+        "refusals": refusals,
+        "state": hex::encode(encode(net.state())),
     })
 }

@@ -1,10 +1,11 @@
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use trellis_ledger::{Batch, Output, PaymentBuilder};
+use trellis_ledger::{Batch, Hash, Output, PaymentBuilder, Signature};
 use trellis_replica::{Channel, Message};
 
 use super::peer::{NETWORK, NOWHERE, Peer, free_address, key, linked_pair, roster};
 use crate::links::compression::COMPRESSED;
 use crate::links::handshake::{Connection, Handshaker};
+use crate::links::tls::PACKING;
 
 /// Its payments differ only in their inputs and signatures.
 fn batch() -> Message {
@@ -85,4 +86,30 @@ async fn a_frame_that_would_unpack_to_more_than_its_channel_allows_ends_the_link
     let ended = tokio::time::timeout(std::time::Duration::from_secs(8), lanes.read_u8());
     assert!(ended.await.unwrap().is_err());
     drop(one);
+}
+
+/// The frames of release 0.3.0, which are never recorded anew.
+#[tokio::test]
+async fn a_packed_batch_and_an_early_seal_are_pinned() {
+    assert_eq!(PACKING, b"trellis-lz4");
+    let (mut one, mut link) = dialled_by(Handshaker::new(NETWORK, &key(2)).unwrap()).await;
+    let early_seal = Message::EarlySeal {
+        sequence: 5,
+        header: Hash([6; 32]),
+        signature: Signature([7; 64]),
+    };
+    let frames = include_str!("frames.txt").trim_end().split_once('\n');
+    let (packed, compressed) = frames.unwrap();
+    for (message, frame) in [(batch(), packed), (early_seal, compressed)] {
+        let stream = &mut link[message.channel() as usize].stream;
+        stream
+            .write_all(&hex::decode(frame).unwrap())
+            .await
+            .unwrap();
+        stream.flush().await.unwrap();
+        let heard = tokio::task::spawn_blocking(move || (one.next_message().1, one));
+        let found;
+        (found, one) = heard.await.unwrap();
+        assert_eq!(found, message);
+    }
 }
