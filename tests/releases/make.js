@@ -141,6 +141,13 @@ async function reviewBlockAndFreeze(firm) {
   await pay("while-frozen", { from: "fay", to: "ann", amount: "1", asset: "KES" }, "frozen");
 }
 
+async function payAndErase(firm) {
+  await firm.addCustomer("hal", { name: "Hal Erased", phone: "+15559990000" });
+  await order(firm, "to-the-erased", "/v1/payments", usd("ann", "+15559990000", "1"), "confirmed");
+  await firm.call("POST", "/v1/customers/hal/erasure", {});
+  for (const part of ["", "/history"]) questions.push({ firm: firm.name, path: `/v1/customers/hal${part}` });
+}
+
 async function changeSeedAndLeaveWebhooks(firm) {
   const oldAddress = firm.customers.get("ann");
   await firm.changeSeed();
@@ -178,7 +185,7 @@ async function openGateways() {
 await keepSnapshotsAndAnArchive();
 const payment = await useWallets();
 await openGateways();
-for (const step of [openCustomers, payAndBeRefused, sellPayOutAndOrderFunds, reviewBlockAndFreeze, changeSeedAndLeaveWebhooks]) {
+for (const step of [openCustomers, payAndBeRefused, sellPayOutAndOrderFunds, reviewBlockAndFreeze, payAndErase, changeSeedAndLeaveWebhooks]) {
   for (const [firm, partner] of [[north, east], [east, north]]) await step(firm, partner);
 }
 const day = new Date().toISOString().slice(0, 10);

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
 import { eventually, trellis } from "../gateway/processes.js";
-import { assertAnswersOf, awaitUndelivered, moveToAccounts, openSavedFirms, prepareUpgrade, start, unpack, upgrade } from "./upgrading.js";
+import { assertAnswersOf, awaitUndelivered, moveToAccounts, openSavedFirms, prepareUpgrade, rebuild, start, unpack, upgrade } from "./upgrading.js";
 import { BEFORE_ACCOUNTS, RELEASES, ask, nodeFolder, openNetwork, openSite } from "./world.js";
 
 for (const release of RELEASES) {
@@ -64,6 +64,11 @@ for (const release of RELEASES) {
     test("they deliver the webhooks that were left", () => Promise.all(Object.values(firms).map((firm) => awaitUndelivered(firm, saved))));
 
     test("every idempotency key gets its old answer", () => assertSameAnswers(({ key }) => key));
+
+    test("after a rebuild too, and everything reads the same", async () => {
+      await Promise.all(Object.values(firms).map(rebuild));
+      await assertSameAnswers(({ firm }) => firm);
+    });
 
     test("customers pay again, under their old blocks, limits, reviews and freezes", async () => {
       for (const [firm, partner] of [[firms.north, "east"], [firms.east, "north"]]) {

@@ -46,10 +46,12 @@ export async function openSavedFirms(site, network, saved) {
   return firms;
 }
 
-export async function moveToAccounts(network) {
-  await network.amend("--charter", "protocol=2");
-  for (const { name, api } of network.nodes) await eventually(`${name} has protocol 2`, async () => (await http(`${api}/v1/network`)).body.charter.protocol === 2);
+export async function moveToProtocol(network, version) {
+  await network.amend("--charter", `protocol=${version}`);
+  for (const { name, api } of network.nodes) await eventually(`${name} has protocol ${version}`, async () => (await http(`${api}/v1/network`)).body.charter.protocol === version);
 }
+
+export const moveToAccounts = (network) => moveToProtocol(network, 2);
 
 export const upgrade = (firm, ...options) => trellis("gateway", "upgrade", firm.config, ...options);
 const refusal = (firm) => upgrade(firm).then(assert.fail, ({ stderr }) => stderr);
@@ -69,6 +71,13 @@ export async function prepareUpgrade(firm) {
 export async function start(firm) {
   firm.gateways[0].start();
   await firm.ready();
+}
+
+/** It must find that nothing is lost. */
+export async function rebuild(firm) {
+  await firm.gateways[0].kill();
+  assert.equal(await trellis("gateway", "rebuild", firm.config), "");
+  await start(firm);
 }
 
 export async function awaitUndelivered(firm, saved) {

@@ -10,10 +10,10 @@ import { Site, run, sqliteFile, startNetwork, startPostgres } from "../gateway/p
 import { PortRange } from "../ports.js";
 
 /** Each release's block of ports. A trust map names its nodes' ports, so a saved network needs the same ones again. */
-const FIRST_PORTS = { "0.1.0": 18_700, "5c0b2fb9": 18_800, "5c0b2fb9-busy": 18_900, "0.2.0": 18_600 };
+const FIRST_PORTS = { "0.1.0": 18_700, "5c0b2fb9": 18_800, "5c0b2fb9-busy": 18_900, "0.2.0": 18_600, c65f484a: 18_500, "0.3.0": 18_400 };
 /** Their gateways held money in outputs, so their books need an upgrade. */
 export const BEFORE_ACCOUNTS = ["0.1.0", "5c0b2fb9"];
-export const RELEASES = [...BEFORE_ACCOUNTS, "0.2.0"];
+export const RELEASES = [...BEFORE_ACCOUNTS, "0.2.0", "c65f484a"];
 export const POSTGRES_DUMP = "north.sql";
 const RULES = `
 approval_above = { USD = "100" }
@@ -24,7 +24,7 @@ export const savedFile = (release) => fileURLToPath(new URL(`${release}.tar.xz`,
 
 export async function openSite(release) {
   const ports = new PortRange({ first: FIRST_PORTS[release], blocks: 1, portsInABlock: 100 });
-  return Object.assign(await Site.open(ports), { networkFile: release === "0.2.0" ? "network-0.2.0.toml" : "network.toml" });
+  return Object.assign(await Site.open(ports), { networkFile: BEFORE_ACCOUNTS.some((it) => release.startsWith(it)) ? "network.toml" : "network-0.2.0.toml" });
 }
 
 /** A devnet starts again only with the file that founded it. */
