@@ -82,7 +82,7 @@ impl Rotation {
         if seed == 0 && !self.has_an_older_key() {
             return Err(SetupError::file(
                 &seeds.next_file(),
-                "there is no such file; put the new seed there",
+                "there is no such file. The account has the newest version of the records already. To change its seed, put the new seed there",
             ));
         }
         self.replace_key().await?;
