@@ -177,6 +177,7 @@ Records that decide nothing have folders and indexes of their own: [bugs](bugs/R
 | [recalls](recalls.md) | Each firm records its side of a case as steps, a lock is a part of `on_hold`, and a return is a refund that names its case |
 | [guard-against-freezes](guard-against-freezes.md) | From protocol 4 on, an append can say "unless this asset has had a freeze since this time" |
 | [what-the-rules-cost](what-the-rules-cost.md) | Rows are shared behind pointers and found many at once, which halved what a deal costs the one thread |
+| [an-account-is-a-party](an-account-is-a-party.md) | A record names an account of a core inside its payer or payee, in place of a wrapper and a table. `too_late` is recorded like any refusal |
 | [simulating-the-engine](simulating-the-engine.md) | The engine over SQL's tables has a seeded simulator, which found five holes |
 | [asking-the-core](asking-the-core.md) | Ask a firm's core only about what no customer has, carry its reason in the error's message, and keep the statement's running balance in its cursor |
 

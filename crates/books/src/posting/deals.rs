@@ -216,9 +216,10 @@ impl Posting<'_> {
                     progress,
                 );
             }
-            (_, Some(_)) => self.put_answers(&deal, progress),
-            // Or else a partner could use up the desk's daily limit with trades that it never makes.
-            (_, None) => {
+            (_, Some(order)) if !order.payer.is_account() => self.put_answers(&deal, progress),
+            // Or else a partner could use up the desk's daily limit with trades that it never makes, or an account's by being
+            // silent until its deadlines.
+            _ => {
                 self.count_toward_limits(&deal, -1);
                 self.put_answers(&deal, progress);
             }

@@ -142,6 +142,20 @@ fn each_has_a_daily_limit_of_its_own_which_counts_what_is_in_flight() {
 }
 
 #[test]
+fn an_order_that_lapses_at_its_deadline_gives_its_part_of_the_limit_back() {
+    let mut it = with_pools(Rules {
+        customer_daily_limits: vec![usd(20)],
+        ..Rules::default()
+    });
+    let unanswered = it.net.remittance(NORTH, "lapsed", "ann/1", EAST, usd(20));
+    it.record(NORTH, due(&it, 2 * GAP_MS, unanswered));
+    it.pass_ms(2 * GAP_MS);
+    assert_eq!(it.is(NORTH, "lapsed"), Is::Expired);
+    let again = payment("again", "ann/1", "bob", usd(20));
+    assert_eq!(it.outcome(NORTH, again), Is::Confirmed);
+}
+
+#[test]
 fn one_that_uses_up_its_refusals_leaves_the_others_theirs() {
     let mut it = with_pools(Rules::default());
     let too_much = |key: u32, payer| payment(&key.to_string(), payer, "bob", usd(999));

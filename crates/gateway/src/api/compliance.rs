@@ -6,6 +6,7 @@ use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
 use serde::Deserialize;
+use serde_json::Value;
 use trellis_books::Text;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -16,7 +17,7 @@ use super::forms;
 use super::state::{Reply, Routes, Shared, find};
 use crate::books::AuditFilter;
 use crate::books::Books;
-use crate::config::Scope;
+use crate::config::{Scope, without_byte_order_mark};
 use crate::error::ApiError;
 use crate::http::InBody;
 use crate::model::{
@@ -68,7 +69,7 @@ pub async fn audit_changes(
         token: &token.name,
         action: &action,
         key: key.as_deref(),
-        customer: reviewed_customer(&api.books, parts.uri.path()).await,
+        customer: party_concerned(&api.books, parts.uri.path(), &body).await,
     };
     match form {
         Some(fields) => audited.begin_form(fields).await?,
@@ -82,11 +83,17 @@ pub async fn audit_changes(
     Ok(response)
 }
 
-/// A verdict names only its review, and a recall only its payment or its case. Each must be found by its customer too.
-async fn reviewed_customer(books: &Books, path: &str) -> Option<Text> {
+/// A verdict names only its review, and a recall only its payment or its case. Each must be found by its customer too, and so must a
+/// refund that has an `originator` to erase.
+async fn party_concerned(books: &Books, path: &str, body: &[u8]) -> Option<Text> {
     if let Some((before, after)) = path.split_once("/recalls") {
         let id = after.split('/').nth(1).or(before.rsplit('/').next())?;
         return Some(books.party_to_recall(id).await?.key().clone());
+    } else if let Some(refunded) = path.strip_suffix("/refund") {
+        let request = serde_json::from_slice::<Value>(without_byte_order_mark(body));
+        request.ok()?.get("originator")?;
+        let found = books.received_remittance(refunded.rsplit('/').next()?);
+        return Some(found.await.ok()?.0.credit.customer.key().clone());
     }
     let (_, rest) = path.split_once("/reviews/")?;
     let review = books.review_row(rest.split('/').next()?).await;

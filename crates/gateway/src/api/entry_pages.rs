@@ -112,6 +112,7 @@ fn summary(payment: &IncomingPayment) -> Markup {
         (review_mark(payment))
         (facts([
             ("Customer", customer_link(&entry.customer)),
+            ("Account", html! { @if let Some(id) = &entry.account { (id) } }),
             (side, other_side(entry)),
             ("Time", html! { (time(entry.close_time_ms)) " UTC" }),
             ("Reference", remarks(payment)),

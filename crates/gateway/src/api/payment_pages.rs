@@ -104,8 +104,10 @@ async fn payment(api: Shared, caller: Caller, InPath(id): InPath<String>) -> Rep
         (verdict(&it))
         (facts([
             ("From", customer_link(&it.from)),
+            ("From the account", text(&it.account)),
             ("Sender's name", text(&sender_name(&it.ivms101))),
             ("To", payee(&it)),
+            ("To the account", text(&it.to_account)),
             ("Payee's name", text(&payee_name(&it.ivms101))),
             ("Amount", html! { (money(&it.amount, &it.asset)) }),
             ("Fee, included", text(&it.fee.as_ref().map(|fee| money(fee, &it.asset)))),

@@ -1,0 +1,4 @@
+import { testAccounts } from "./accounts.js";
+import { sqliteFile } from "./processes.js";
+
+testAccounts((site) => sqliteFile(site, "north"));
