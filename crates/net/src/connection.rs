@@ -98,6 +98,13 @@ impl Connection {
         self.in_use.store(true, Ordering::Relaxed);
     }
 
+    /// A request or a reply may take any time while its bytes move. Anyone with limits could hold a connection that way.
+    fn note_moved(&self, bytes: usize) {
+        if bytes > 0 && matches!(*self.sender.lock(), Sender::Unlimited) {
+            self.mark_in_use();
+        }
+    }
+
     /// Whether it has been marked since the last call.
     pub(crate) fn take_in_use(&self) -> bool {
         self.in_use.swap(false, Ordering::Relaxed)
@@ -237,6 +244,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
         }
         let length = part.filled().len();
         buffer.advance(length);
+        self.connection.note_moved(length);
         self.bytes_read = self.bytes_read.saturating_add(length);
         limit.inspect(|limit| limit.count(length));
         let bytes_this_turn = &self.connection.bytes_this_turn;
@@ -251,7 +259,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredStream<S> {
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
+        let written = ready!(Pin::new(&mut self.stream).poll_write(context, bytes));
+        Poll::Ready(written.inspect(|it| self.connection.note_moved(*it)))
     }
 
     fn poll_write_vectored(
@@ -259,7 +268,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredStream<S> {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices));
+        Poll::Ready(written.inspect(|it| self.connection.note_moved(*it)))
     }
 
     fn is_write_vectored(&self) -> bool {

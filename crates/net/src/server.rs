@@ -303,6 +303,10 @@ fn http(limits: &Limits) -> Builder<TokioExecutor> {
 mod tests {
     use std::net::Ipv4Addr;
 
+    use axum::body::Body;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::time::sleep;
+
     use super::*;
     use crate::Sender;
 
@@ -336,6 +340,53 @@ mod tests {
     fn client() -> Sender {
         let (id, read_limit) = ([1; 32], Arc::new(ReadLimit::new(0)));
         Sender::Client { id, read_limit }
+    }
+
+    /// Sends a body of 40 parts and reads it back, with that pause after each part. Returns whether all of it came.
+    async fn echoes_whole(sender: Sender, [upward, downward]: [Duration; 2]) -> bool {
+        const PART: [u8; 1_000] = [b'#'; 1_000];
+        let limits = hundred_places(None).limits;
+        let (tls, http) = (None, http(&limits));
+        let (mut client, stream) = tokio::io::duplex(PART.len());
+        let state = Arc::new(Connection::new(Arc::new(ReadLimit::new(0))));
+        state.set_sender(sender);
+        state.mark_in_use();
+        let echo = async |request: Request<Incoming>| {
+            let body = axum::body::to_bytes(Body::new(request.into_body()), usize::MAX).await;
+            Ok(Response::new(Body::from(body.unwrap_or_default())))
+        };
+        tokio::spawn(async move {
+            Shared { tls, http, limits }
+                .serve(stream, state, echo)
+                .await
+        });
+        let exchange = async {
+            let head = b"POST / HTTP/1.0\r\ncontent-length: 40000\r\n\r\n";
+            client.write_all(head).await?;
+            for _ in 0..40 {
+                client.write_all(&PART).await?;
+                sleep(upward).await;
+            }
+            for _ in 0..40 {
+                client.read_exact(&mut PART.clone()).await?;
+                sleep(downward).await;
+            }
+            io::Result::Ok(())
+        };
+        exchange.await.is_ok()
+    }
+
+    /// Bug 2402.
+    #[tokio::test(start_paused = true)]
+    async fn only_a_trusted_senders_request_or_reply_may_take_any_time_and_only_while_it_moves() {
+        let (fast, slow) = (Duration::ZERO, IDLE / 3);
+        let limited = || Sender::Stranger(Arc::new(ReadLimit::new(MIN_BYTES_PER_S)));
+        assert!(echoes_whole(limited(), [fast, fast]).await);
+        for pauses in [[slow, fast], [fast, slow]] {
+            assert!(echoes_whole(Sender::Unlimited, pauses).await);
+            assert!(!echoes_whole(limited(), pauses).await);
+        }
+        assert!(!echoes_whole(Sender::Unlimited, [fast, 3 * IDLE]).await);
     }
 
     #[tokio::test(start_paused = true)]
