@@ -48,6 +48,26 @@ describe("the connection to PostgreSQL", { concurrency: true }, () => {
     await eventually("it is saved", async () => (await firm.call("GET", "/v1/customers/bea/history")).entries.length === 1);
   });
 
+  test("reads that are given up while a table is locked leave no connections behind (bug 2401)", async () => {
+    const server = await startPostgres(site, "locked-books");
+    const firm = await open("locked", server);
+    const holding = server.execute("BEGIN; LOCK posted_entries; SELECT pg_sleep(600)").catch(() => {});
+    const sessions = async (condition) => (await server.query(`SELECT pid FROM pg_stat_activity WHERE ${condition}`)).map(({ pid }) => pid);
+    const [holder] = await eventually("it is locked", () => sessions("wait_event = 'PgSleep'").then((found) => found.length && found));
+    const reads = () => sessions("wait_event_type = 'Lock' AND query LIKE 'SELECT%FROM posted_entries%'");
+    const headers = { authorization: `Bearer ${firm.token}` };
+    try {
+      const givingUp = new AbortController();
+      for (let count = 0; count < 8; count++) fetch(`${firm.gateways[0].url}/v1/customers/bea/history`, { headers, signal: givingUp.signal }).catch(() => {});
+      await eventually("they wait for the lock", async () => (await reads()).length >= 8);
+      givingUp.abort();
+      await eventually("the server has ended them", async () => (await reads()).length === 0, 60_000);
+    } finally {
+      await server.execute(`SELECT pg_terminate_backend(${holder})`).then(() => holding);
+    }
+    await pays(firm);
+  });
+
   test("it pays though each login takes 2.5 s", async () => {
     const [server, port] = [await startPostgres(site, "slow-books"), site.ports(1)];
     let loginMs = 0;

@@ -24,6 +24,8 @@ const LOGIN_TIME: Duration = Duration::from_secs(15);
 const LATE_LOGINS: usize = 8;
 /// While the server takes no more connections, a request waits this long for one of the gateway's own before it asks again.
 const FULL_SERVER_PAUSE: Duration = Duration::from_secs(1);
+/// PostgreSQL looks twice in this time whether the gateway has closed a connection whose statement is still under way.
+const NOTICING_TIME: Duration = Duration::from_millis(200);
 
 pub async fn in_time<T, E>(
     limit: Duration,
@@ -43,16 +45,19 @@ pub trait Driver: Connection + 'static {
     const BEGIN_TIME: Duration;
     /// Gives a row if all transactions of a connection have the same session, so that prepared statements last.
     const HAS_OWN_SESSION: &str;
+    /// For such a session. It has the server end a statement once its connection is closed.
+    const WATCH_CLIENT: &str;
 
     /// Runs several statements in one round trip. Returns the text in the last row that any gave.
     fn script(&mut self, sql: &str) -> impl Future<Output = sqlx::Result<Option<String>>> + Send;
 }
 
 macro_rules! driver {
-    ($connection:ty, $begin_time:expr, $has_own_session:expr) => {
+    ($connection:ty, $begin_time:expr, $has_own_session:expr, $watch_client:expr) => {
         impl Driver for $connection {
             const BEGIN_TIME: Duration = $begin_time;
             const HAS_OWN_SESSION: &str = $has_own_session;
+            const WATCH_CLIENT: &str = $watch_client;
 
             async fn script(&mut self, sql: &str) -> sqlx::Result<Option<String>> {
                 let rows =
@@ -62,12 +67,20 @@ macro_rules! driver {
         }
     };
 }
-driver!(PgConnection, Duration::from_secs(2), LOGIN_WAS_OURS);
-driver!(SqliteConnection, WAIT_TIME, "SELECT ''");
+driver!(
+    PgConnection,
+    Duration::from_secs(2),
+    LOGIN_WAS_OURS,
+    CHECK_CONNECTION
+);
+driver!(SqliteConnection, WAIT_TIME, "SELECT ''", "SELECT ''");
 
 /// sqlx sends these settings with its login. A pooler logs in by itself, and then sets them or passes over them.
 const LOGIN_WAS_OURS: &str = "SELECT '' FROM pg_settings
     WHERE name IN ('DateStyle', 'TimeZone', 'extra_float_digits') AND source = 'client' HAVING COUNT(*) = 3";
+/// Servers before version 14 lack that setting, and those on Windows refuse it.
+const CHECK_CONNECTION: &str = "DO $$ BEGIN
+    SET client_connection_check_interval = '100ms'; EXCEPTION WHEN undefined_object OR invalid_parameter_value THEN END $$";
 
 struct Named<C> {
     connection: C,
@@ -160,9 +173,14 @@ impl<C: Driver> Hosts<C> {
     async fn log_in(self: Arc<Self>, place: usize) -> Result<Named<C>> {
         let mut connection = C::connect_with(&self.options[place]).await?;
         let server = connection.script(&self.greeting).await?;
+        let server = server.ok_or(DatabaseError::ReadOnly)?;
+        let has_own_session = connection.script(C::HAS_OWN_SESSION).await?.is_some();
+        if has_own_session {
+            connection.script(C::WATCH_CLIENT).await?;
+        }
         Ok(Named {
-            server: server.ok_or(DatabaseError::ReadOnly)?,
-            has_own_session: connection.script(C::HAS_OWN_SESSION).await?.is_some(),
+            server,
+            has_own_session,
             connection,
         })
     }
@@ -330,11 +348,14 @@ impl<C: Driver> Drop for Link<C> {
             State::Unusable => {}
             State::Idle => hosts.give_back(named),
             State::InTransaction => drop(tokio::spawn(async move {
-                if in_time(C::BEGIN_TIME, named.connection.script("ROLLBACK"))
-                    .await
-                    .is_ok()
-                {
-                    hosts.give_back(named);
+                match in_time(C::BEGIN_TIME, named.connection.script("ROLLBACK")).await {
+                    Ok(_) => hosts.give_back(named),
+                    // Its statement goes on, and the server counts the connection until it notices.
+                    Err(DatabaseError::Silent) => {
+                        drop(named);
+                        sleep(NOTICING_TIME).await;
+                    }
+                    Err(_) => {}
                 }
                 drop(place);
             })),
