@@ -47,7 +47,8 @@ async function tamper(reference, from, to) {
   await plain.database.execute(`UPDATE posted_received SET body = '${row.toString("base64")}' WHERE id = '${reference}'`);
 }
 
-/** A running gateway keeps rows in memory. So that firm's second one is started for each lie, and reads the rows as they have been changed. */
+/** A running gateway keeps rows in memory. So that firm's second one is started for each lie, and reads the rows as they have been changed.
+ * Change only what posting does not go by, or the two would post one ledger in two ways, and each save a part of the other's books. */
 let lastLie = Promise.resolve();
 function refundFalsely(reference, request = {}) {
   const [twin, key] = [plain.gateways[1], crypto.randomUUID()];
@@ -292,10 +293,14 @@ describe("each kind of database", { concurrency: true }, () => {
       test("restored books neither allow a credit that has gone back since, nor take a second refund", async () => {
         verdicts["credit.proposed kay"] = () => ({ verdict: "hold" });
         const payee = `${firm.name}-kip`;
-        const [{ entry }] = await Promise.all([receive("kay"), open("kit", "5"), plain.addCustomer(payee, {}, { USD: "5" })]);
+        const [{ entry }] = await Promise.all([receive("kay"), open("kit", "10"), plain.addCustomer(payee, {}, { USD: "5" })]);
         const review = await held("kay", "in");
-        const sent = await firm.settle("/v1/remittances", { ...payment("kit", payee, "5"), firm: "west" });
-        const { reference } = await plain.receiver.expect("remittance.received", ({ ledger_payment }) => ledger_payment === sent.ledger_payment);
+        const remit = async () => {
+          const sent = await firm.settle("/v1/remittances", { ...payment("kit", payee, "5"), firm: "west" });
+          const { reference } = await plain.receiver.expect("remittance.received", ({ ledger_payment }) => ledger_payment === sent.ledger_payment);
+          return { id: Buffer.from(sent.id.replace("pay_", ""), "hex"), reference };
+        };
+        const [{ id, reference }, other] = [await remit(), await remit()];
         const giveBack = async () => outcome(await plain.settle(`/v1/remittances/${reference}/refund`, {}));
         const putBack = await firm.database.dump();
         await decide(review, false);
@@ -307,9 +312,9 @@ describe("each kind of database", { concurrency: true }, () => {
         await eventually("it has caught up", async () => (await firm.call("GET", "/v1/status")).ledger >= ledger);
         const allow = async () => (await decide(review, true)).code;
         await firm.ready();
-        // The partner strikes its refund from its own books, and so announces another.
-        await plain.database.execute(`DELETE FROM posted_claims WHERE id LIKE '%${reference}'`);
-        assert.equal(await refundFalsely(reference), "declined");
+        // The partner's books take another remittance for that one, and so it announces a second refund of it.
+        await tamper(other.reference, other.id, id);
+        assert.equal(await refundFalsely(other.reference), "declined");
         await eventually("it is ready", () => firm.call("GET", "/ready", undefined, { gateway: 1 }));
         assert.equal(await allow(), "already_refunded");
       });
