@@ -643,7 +643,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1623](bug-1623-hopeless-receipts-hold-up-others.md) | Receipts that nobody can seal hold up other old receipts (open) |
 | [1640](bug-1640-a-new-schema-began-second-books.md) | A new schema made the gateway begin second books |
 | [1641](bug-1641-a-plain-note-is-taken-for-an-amount.md) | A payout's file is refused for a plain note before an amount (a limit) |
-| [1642](bug-1642-two-requests-at-once-mislead-an-erasure.md) | After two requests at once, an erasure wipes another customer's entries (open) |
+| [1642](bug-1642-two-requests-at-once-mislead-an-erasure.md) | After two requests at once, an erasure wipes another customer's entries |
 | [1643](bug-1643-a-silent-node-stops-a-sweep.md) | On nodes that forget, a sweep fails while one listed node is down (open) |
 | [1644](bug-1644-tables-without-comments-are-called-foreign.md) | The books' own tables are called foreign once their comments are gone |
 | [1660](bug-1660-a-remittances-waits-add-up.md) | A remittance's waits add up |
@@ -652,7 +652,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1701](bug-1701-a-late-twin-gave-a-number-two-owners.md) | A late twin gave a phone number two owners |
 | [1702](bug-1702-a-slow-copy-quoted-a-withdrawn-price.md) | A copy with a slow clock quoted a withdrawn price |
 | [1703](bug-1703-a-slow-copy-says-not-found.md) | A copy with a slow clock said `not_found` for a new hold |
-| [1704](bug-1704-a-fast-clock-declines-a-held-remittance.md) | A fast clock at the payee's firm declines a held remittance (open) |
+| [1704](bug-1704-a-fast-clock-declines-a-held-remittance.md) | A fast clock at the payee's firm declines a held remittance |
 | [1721](bug-1721-a-left-out-node-hid-an-old-restart.md) | A left-out node hid an old restart |
 | [1722](bug-1722-a-devnet-died-beside-another-network.md) | A devnet died beside another network |
 | [1723](bug-1723-an-upgrade-step-left-out-payout-files.md) | An upgrade step left out payout files that are now refused |
@@ -680,4 +680,9 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [1831](bug-1831-the-gateway-trusted-servers-that-psql-did-not.md) | The gateway trusted servers that psql did not. With 1832, certificates of version 1 |
 | [1833](bug-1833-a-stuck-log-stopped-the-gateway.md) | A stuck log stopped the gateway |
 | [1834](bug-1834-a-reply-lacks-the-payees-name.md) | A reply lacks the payee's name (open) |
-| [1840](bug-1840-a-repeat-undid-an-erasure.md) | A repeated request put erased details back in the audit log (partly open) |
+| [1840](bug-1840-a-repeat-undid-an-erasure.md) | A repeated request put erased details back in the audit log |
+| [2400](bug-2400-a-clock-step-emptied-the-spare-copy.md) | A clock that was ahead emptied the spare copy |
+| [2401](bug-2401-abandoned-reads-filled-the-database.md) | Reads that were given up took all of PostgreSQL's connections |
+| [2402](bug-2402-a-slow-download-was-cut.md) | A slow download was cut as idle |
+| [2403](bug-2403-a-change-made-a-twins-details-stay-lost.md) | A change made details that only a twin had stay lost |
+| [2404](bug-2404-a-new-key-left-a-firm-behind.md) | A firm that replaces its only validator's key stays behind (open) |

@@ -10,6 +10,8 @@
 
 **What is left.** Those questions, and the counts of wrong names, which a restart forgets. And all counts go back if the spare copy is lost with the database. A partner can cause neither a restore nor a restart.
 
+Two mends were weighed, and not built. Wrong names in the database would be hashes of guesses at a name, which an erasure must then find, and each named remittance would take a read. And books that count a day as used up after a loss would refuse every honest partner until midnight.
+
 **What it costs.** A second sync beside the commit of each such count.
 
-**The test.** "a restore gives a partner no new allowance" in `tests/gateway/allowances.test.js`. The one before, which loses the copy, is expected to fail.
+**The test.** "a restore gives a partner no new allowance" in `tests/gateway/allowances.test.js`. The one before, which loses the copy, is expected to fail. So is the last of `the_right_payee.test.js`, for wrong names.

@@ -16,8 +16,10 @@
 
 Books of 0.2.0 get their checksum at the next start or save. A forger could delete it to get a new one. So the spare copy notes when the first was made, and one that was begun over a day later fails reconciliation.
 
-**What is left.** A forgery from before the first checksum, and a deleted checksum where the note is less than a day old or is not at hand. `trellis audit --view-key` finds those.
+Every release that reads version 2 of the records keeps a checksum. So books of that version never lack one by right, and one that is begun for them fails reconciliation for good, with no note and on any day.
+
+**What is left.** A forgery from before the first checksum. And in an account of version 1, or in books whose head is forged to seem so while a gateway starts, a deleted checksum where the note is less than a day old or is not at hand. `trellis audit --view-key` finds those.
 
 **What it costs.** Two statements in each save, and two keyed hashes for each balance that it changes. That has not been timed. Reconciliation reads every balance, which the page does only for up to 100,000 addresses.
 
-**The tests.** "reconciliation finds money that was moved" and the next two, in `tests/gateway/view_key.test.js`. The one for what is left is expected to fail.
+**The tests.** "reconciliation finds money that was moved" and the next two, in `tests/gateway/view_key.test.js`. The last of them shows an account of version 1 getting a new checksum on its first day.

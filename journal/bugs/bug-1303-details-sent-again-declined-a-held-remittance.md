@@ -6,6 +6,7 @@
 
 **The cause,** by a reading of the code. The copy's record has a new hash, so the original deletes its details. When they come again, that counts as a change, as after any loss. The refusal says that the number may have changed hands, and why.
 
-**What was weighed.** Nothing was built. Details that are sent again can have another number, so taking them for the same would let a held remittance pay a new holder (bug 309). Keeping the replaced details while their successor is lost is left to try.
+**What was weighed.** Nothing was built. Details that are sent again can have another number, so taking them for the same would let a held remittance pay a new holder (bug 309). Keeping the replaced details would not show enough: they say who had the number before the lost change, and a remittance may have been held after it, while another customer had the number.
+It would take a list of each number's tenures in the details, for a refusal that needs two databases and moves no money.
 
 **The test** is in `tests/gateway/details_outlast_a_restore.test.js`, and is expected to fail.

@@ -10,4 +10,10 @@
 
 **What is left.** It does not for a customer who has been given new details since, as that would erase those too.
 
+| Way, weighed and not built | What stands against it |
+| --- | --- |
+| Record the erasure, and then her new details again | It also takes the details of her later payments, and her later audit entries, which nothing can give back |
+| Date those later rows after the new erasure | A spare copy puts them back with their first dates, and the erasure then keeps them out |
+| A record that erases up to an earlier ledger | The lost ledgers' numbers are used again, and the audit log has no ledgers to go by |
+
 **The test** is in `tests/operating/a-rebuild-loses-nothing-unsaid.test.js`, and names this bug. The next, for what is left, is expected to fail.

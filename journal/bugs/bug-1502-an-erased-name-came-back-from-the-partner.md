@@ -8,6 +8,10 @@
 
 **The fix.** Details that a request writes, and that the trigger keeps out, are noted as erased in the same transaction, and in the spare copy.
 
-**What is left.** Books that lose both that note and their spare copy fetch the details again, since no record says that they were read before the erasure. The payee's side keeps offers by another way, and was not tried.
+**The second fix.** Books that lose both that note and their spare copy fetched the details again, since no record says that they were read before the erasure. So a remittance that paid within two minutes of its sender's erasure now gets its details back only if they give the sender's present name and number, or none. Otherwise they count as erased. While the sender's own details are lost, it waits for those.
 
-**The test** is `tests/gateway/erasure_during_a_remittance.test.js`, which failed before the fix. Its last part shows what is left, and is expected to fail. That is marked as racy, since a ledger must close while the sender waits for the desk.
+The other way was a premise that the sender still has details, so that the writer turns the order back. It would cost every remittance a check. And the next attempt would keep what the request itself says of the sender, which the erasure covers today.
+
+**What it costs.** After such a loss, a remittance from those two minutes loses an `originator` that its request gave, though that came after the erasure.
+
+**The test** is `tests/gateway/erasure_during_a_remittance.test.js`. Each fix has a part that failed before it. The payee's side keeps offers by another way, and was not tried.

@@ -1,4 +1,4 @@
-# Bug 1642: after two requests at once, an erasure wipes another customer's entries (open)
+# Bug 1642: after two requests at once, an erasure wipes another customer's entries
 
 **Found by** an independent test of the fix of [bug 1377](bug-1377-a-refused-request-made-an-erasure-wipe-anothers-entries.md). It is what is left of that bug.
 
@@ -7,6 +7,8 @@ It did so in 5 of 8 tries, in 6 of 8 before that fix, and in none of 8 when the 
 
 **The cause.** A failure's entry does not name its request. `pair` in `books/erasures/outcomes.rs` gives it to the latest open request, which may be the one that succeeded. The erasure then takes the number to be still Ann's.
 
-**Why it is open.** No fix was tried. A failure's entry would have to name its request, which changes what the audit log holds and does not help with old entries.
+**The fix.** Both entries of such a `PUT` now have the same random number as their `request`. The first entry's sequence number would not do, since a restore can give entries new ones.
 
-**The test** is the last in `tests/gateway/erasure_spares_others.test.js`, and is expected to fail. No client can choose the order of the log's entries, so it tries up to 20 times and is marked `racy`.
+**What is left.** Entries that an earlier release wrote are paired as before.
+
+**The tests** are the last in `tests/gateway/erasure_spares_others.test.js`, which tries 20 times, and one in `outcomes.rs`, which has the entries in the misleading order.

@@ -7,6 +7,12 @@ Before that mend, all 8 took 10 to 30 ms. With both within reach, 1 of 8 failed,
 
 **The cause.** A quote now needs an append of the gateway's own, and the busy gateway keeps the copy's out of the ledger. That copy's orders already waited for the same reason.
 
-**Why it is open.** No fix was tried. We keep the mend, since without it a desk can pay a price that it has withdrawn.
+**Why it is open.** We keep the mend, since without it a desk can pay a price that it has withdrawn. These ways were weighed, and none was built:
 
-**It has no test.**
+| Way | What stands against it |
+| --- | --- |
+| Take a node's word for the newest ledger, as reads do | A lagging or lying node then makes the desk pay an old price. A read only shows an old balance |
+| Let a witness pass the conflict check | It is a new rule of the ledger |
+| Have the busy gateway pause for the copy | It hears nothing of appends that lose |
+
+**The test** is `tests/gateway/a_starved_copy.test.js`, which is expected to fail. It is marked `racy`, since the copy gets through any gap between the other's appends. On today's engine, a copy next to its node gave all 14 quotes beside 250 payments a second. One that hears its node up to 200 ms late gave none of five.

@@ -8,6 +8,13 @@
 
 **The fix.** Each batch of entries first reads its keys' answers. If one names a customer who has ever been erased, the entry's body is `(erased)`. That costs a firm with an audit log one more read for each batch.
 
-**What is left.** A payment request's or a hold's key, and one that still waits in a review, has no answer that names its customers. The payee of a remittance within the firm is not covered either.
+**The second fix.** The first missed each key whose answer does not name the customer: a payment request, a hold, an order in a review, a remittance within the firm, and a refusal. The batch now also reads the keys' reviews, and for a repeat its intent or its credit.
+No record has the payee of a refusal or of a held remittance, so a repeat's `to` counts too. A number counts if nobody has it, and it has the bucket of an erased one. That can withhold the body of a repeat which names no erased customer, and its first entry still has that.
 
-**The test** is `tests/gateway/a_repeat_stays_erased.test.js`.
+A table of the keys whose entries an erasure has changed would be exact. But it would lack all earlier erasures, and entries that come back from a spare copy which is already scrubbed.
+
+**What it costs.** One more query for each batch of the audit log that has a key. That has not been timed.
+
+**What is left.** Such a refusal's or held remittance's repeat logs the number if another customer has it by then.
+
+**The test** is `tests/gateway/a_repeat_stays_erased.test.js`. Seven of its eight cases failed before the second fix.

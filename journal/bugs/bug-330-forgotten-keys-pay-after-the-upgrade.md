@@ -24,6 +24,7 @@ A customer of the second row can also be created again by a `PUT`, or by an impo
 If no node gives the history within 2 s, the customer is created, and checked once a node does. Refusing it would stop every firm that lists no node with indexes.
 
 **What is left.** The third row, and an old key that comes with new money before any node has given that history.
+Two mends of the latter were weighed, and not built. Refusing the creation while a node that may have the history is silent would stop sign-ups at every upgraded firm, in each outage of that node. Holding back the payments of unchecked customers needs their list in the writer, and would never end at a firm whose nodes have no indexes.
 
 **What it costs.** A firm with no beacon whose machine has started since its old gateway stopped needs one more command. With an older seed, a new customer takes one question to each node, and one more for each address. `import --sweep` reads the base again if any address has ever paid.
 

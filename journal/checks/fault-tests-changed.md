@@ -635,3 +635,15 @@ These verdicts are model-labelled. The reader wrote none of these changes and re
 | `a_hung_disk_sends_clients_away` | The hang is staged up to three times, if the node stopped serving | **Slightly looser**: a node that wrongly stops serving in some hangs would pass, since the test does not check that a pause was the cause. All nine replies are judged as before |
 | The node's `step_in` | Makes no real sync | As strict: those tests stage the disk's faults themselves, and hold no promise of time |
 | `a_used_seed`, `allowances`, `half_restored`, `payout_files`, `treasury_owns_its_parts`, `lying_node.js`, `firms.js`, `alerts.test.yml` | Additions, and a gauge's new name | As strict |
+
+## With the mends of bugs 1149 and 2400 to 2403
+
+Only their author has read these changes.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `sound_books_reconcile`, and the last of `view_key` | Their accounts have version 1 of the records, since they play release 0.2.0, which reads no other | As strict. No assertion changed |
+| The second refund in `compliance/holds.test.js` | The liar's books take another remittance for the refunded one. They used to lose the refund's claim | As strict: the victim is offered a second refund of the same remittance, for the same amount |
+
+That test once waited in vain for "the lie is answered". We traced it by reading, and could not make it happen again. The claim was deleted only from the database, and the liar's first gateway still had it in memory. So that gateway posted the second refund as a contradiction, and its twin as an open transfer.
+If the twin saves the ledger that opens the transfer and the first gateway saves the one that cancels it, the database has a transfer that never ends. Once the twin's memory starts again from there, the key gets `try_later` for ever. Twins differ like that only after someone has edited their tables.

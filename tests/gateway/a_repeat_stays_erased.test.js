@@ -1,25 +1,51 @@
-// A back end may send a request again long after it was answered, with the names that it had at first.
+// A back end may send a request again long after it was answered, with the names that it had at first (bug 1840).
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { after, before, describe, test } from "node:test";
 
 import { Firm } from "./firms.js";
+import { person } from "./partner_firms.js";
 import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
 
-test("a request that is sent again puts no erased number back in the audit log (bug 1840)", async (t) => {
-  const site = await Site.open();
-  t.after(() => site.close());
-  const firm = new Firm(site, await startNetwork(site), "north", sqliteFile(site, "north"), { compliance: 'approval_above = { USD = "50" }' });
-  await firm.setUp([]);
-  const phones = { bea: "+15550100771", cy: "+15550100882" };
-  await Promise.all([firm.addCustomer("ann", {}, { USD: "10" }), ...Object.entries(phones).map(([id, phone]) => firm.addCustomer(id, { phone }))]);
-  const payAll = () => Promise.all(Object.entries(phones).map(([key, to]) => firm.settle("/v1/payments", { from: "ann", to, amount: "1", asset: "USD" }, { key })));
-  const entriesWith = async (phone) => (await firm.database.query(`SELECT 1 FROM audit WHERE action = 'POST /v1/payments' AND detail LIKE '%${phone}%'`)).length;
-  const ids = (await payAll()).map(({ id }) => id);
-  await eventually("she is erased", () => firm.call("POST", "/v1/customers/bea/erasure", {}));
-  const before = await entriesWith(phones.cy);
+let site, firm;
+before(async () => {
+  site = await Site.open();
+  firm = new Firm(site, await startNetwork(site), "north", sqliteFile(site, "north"), { compliance: 'approval_above = { USD = "50" }' });
+  await firm.setUp([firm]);
+  await firm.addCustomer("ann", {}, { USD: "1000" });
+});
+after(() => site?.close());
 
-  assert.deepEqual((await payAll()).map(({ id }) => id), ids);
-  assert.equal(await entriesWith(phones.bea), 0);
-  assert.ok((await entriesWith(phones.cy)) > before);
+const usd = (amount, more) => ({ amount, asset: "USD", ...more });
+
+/** Each has how it is answered, and gives a request that names a customer by its number or describes it. */
+const REQUESTS = {
+  "a payment": ["confirmed", ({ phone }) => ["/v1/payments", usd("1", { from: "ann", to: phone })]],
+  "a payment request": ["open", ({ phone }) => ["/v1/payment-requests", usd("1", { to: phone })]],
+  "a hold": ["open", ({ phone }) => ["/v1/holds", usd("1", { from: "ann", to: phone })]],
+  "a payment in a review": ["held", ({ phone }) => ["/v1/payments", usd("60", { from: "ann", to: phone })]],
+  "a remittance within the firm": ["confirmed", ({ phone }) => ["/v1/remittances", usd("1", { from: "ann", firm: "north", to: phone })]],
+  "a refused payment": ["insufficient_funds", ({ phone }) => ["/v1/payments", usd("1", { from: "ann", to: phone, asset: "KES" })]],
+  "a remittance in a review, by number": ["held", ({ phone }) => ["/v1/remittances", usd("60", { from: "ann", firm: "north", to: phone })]],
+  "a remittance in a review, by id": ["held", ({ id, name }) => ["/v1/remittances", usd("60", { from: "ann", firm: "north", to: id, beneficiary: person(name) })]],
+};
+
+describe("a request that is sent again puts nothing of an erased customer's back in the audit log, and all of another's", { concurrency: true }, () => {
+  for (const [place, [what, [answer, request]]] of Object.entries(REQUESTS).entries()) {
+    test(what, async () => {
+      const both = ["bea", "cy"].map((who, last) => ({ id: `${who}-${place}`, phone: `+155501007${place}${last}`, name: `Named${who}${"abcdefgh"[place]}` }));
+      const [erased, other] = both;
+      const isAnswered = async (it) => (({ body }) => body.status ?? body.code)(await firm.send("POST", ...request(it), { key: it.id })) === answer;
+      const sendBoth = () => Promise.all(both.map((it) => eventually(`it is ${answer}`, () => isAnswered(it))));
+      const entriesOf = async ({ phone, name }) => (await firm.database.query(`SELECT 1 FROM audit WHERE detail LIKE '%${phone}%' OR detail LIKE '%${name}%'`)).length;
+      await Promise.all(both.map(({ id, phone, name }) => firm.addCustomer(id, { phone, name })));
+      await sendBoth();
+      await eventually("she is erased", () => firm.call("POST", `/v1/customers/${erased.id}/erasure`, {}));
+      const earlier = await entriesOf(other);
+
+      await sendBoth();
+      assert.equal(await entriesOf(erased), 0);
+      assert.ok((await entriesOf(other)) > earlier);
+    });
+  }
 });

@@ -143,6 +143,22 @@ describe("with a spare copy", { concurrency: 3 }, () => {
     await eventually("Bob has both", async () => (await north.balances("bob")).USD === "3.00");
   });
 
+  test("a name or a number that only a stopped twin has comes back, though the other was changed meanwhile (bug 2403)", async (t) => {
+    const { north, get } = await open(t, startPair, 2);
+    const [failOver, twin] = [await SETBACKS["a standby that lags"](north), north.gateways[1]];
+    const put = (id, details, gateway) => eventually(`${id} is changed`, () => north.call("PUT", `/v1/customers/${id}`, details, { gateway }));
+    const [OLD, NEW, GIVEN_AWAY] = ["+254700000011", "+254700000012", "+254700000013"];
+    for (const [id, phone] of [["ann", OLD], ["bob", PHONE], ["cy", GIVEN_AWAY]]) await put(id, { name: `${id} senior`, phone }, 1);
+    await twin.kill().then(failOver);
+    for (const [id, details] of [["cy", { name: "cy junior" }], ["di", { phone: GIVEN_AWAY }], ["ann", { phone: NEW }], ["bob", { name: "bob junior" }]]) await put(id, details, 0);
+    assert.equal((await get("/v1/customers/ann")).details_lost, true);
+    twin.start();
+    const whole = (id) => eventually(`${id} has lost nothing`, () => get(`/v1/customers/${id}`).then(({ details_lost, name, phone }) => !details_lost && [name, phone]));
+    assert.deepEqual([await whole("ann"), await whole("bob")], [["ann senior", NEW], ["bob junior", PHONE]]);
+    const holders = [NEW, PHONE, GIVEN_AWAY].map(async (phone) => (await get(`/v1/customers/${phone}`)).id);
+    assert.deepEqual([await Promise.all(holders), (await get("/v1/customers/cy")).phone], [["ann", "bob", "di"], null]);
+  });
+
   knownBug(1067, test)("a name that only a paused twin has is not called lost", async (t) => {
     const { north, get } = await open(t, startPair, 2);
     const failOver = await SETBACKS["a standby that lags"](north);

@@ -3,7 +3,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { frontOf, gate } from "./partner_firms.js";
 import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
@@ -31,7 +30,7 @@ test("the partner gives back no name that was erased while a remittance waited (
   await eventually("the desk has a price", () => desk.call("PUT", "/v1/rates/USD/KES", { rate: "100" }));
   const count = async (rows) => (await sender.database.query(`SELECT 1 FROM ${rows}`)).length;
   async function assertErased() {
-    await eventually("nothing is being recalled", async () => (await count("recalls WHERE due_ms < 1e15")) === 0);
+    await eventually("nothing is being recalled", async () => (await count("recalls WHERE due_ms < 1e15 AND customer <> 'bea'")) === 0);
     assert.equal(await count("personal_details WHERE details LIKE '%Erasable%'"), 0);
   }
 
@@ -49,10 +48,22 @@ test("the partner gives back no name that was erased while a remittance waited (
     await whileStopped(sender, () => {}).then(() => sender.ready());
   }
 
-  await knownBug(1502, t.test.bind(t), { racy: true })("nor to books that were emptied, and have lost their spare copy", async () => {
+  const comeBack = (funds) => eventually("Bea has her name", () => sender.addCustomer("bea", { name: "Bea Anew" }, funds));
+  await sender.addCustomer("bea", { name: "Bea Erasable" });
+  await eventually("Bea is erased", () => sender.call("POST", "/v1/customers/bea/erasure", {}));
+  await comeBack({ USD: "1" });
+  await sender.settle("/v1/remittances", { from: "bea", firm: "south", to: "bob", amount: "1", asset: "USD" });
+
+  await t.test("nor to books that were emptied, and have lost their spare copy", async () => {
     await SETBACKS["an empty database"](sender)();
     await sender.ready();
     await eventually("the books have all", () => sender.call("GET", "/v1/payments"));
     await assertErased();
+  });
+
+  await t.test("a customer who came back just after her erasure gets the details of her new remittance", async () => {
+    await eventually("the partner has been asked", () => count("recalls WHERE customer = 'bea' AND attempts > 1"));
+    await comeBack();
+    await eventually("they are back", () => count("personal_details WHERE details LIKE '%originator%Bea Anew%'"));
   });
 });

@@ -3,7 +3,6 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
-import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
 
@@ -46,7 +45,7 @@ for (const [place, [what, plot]] of Object.entries(CASES).entries()) {
   });
 }
 
-knownBug(1642, test, { racy: true })("an erasure takes only its customer's entries, after two requests at once for the next holder", { timeout: 600_000 }, async () => {
+test("an erasure takes only its customer's entries, after two requests at once for the next holder (bug 1642)", { timeout: 600_000 }, async () => {
   for (let round = 10; round < 30; round++) {
     const [ann, bea, shared, key] = [`ann${round}`, `bea${round}`, `+2547000003${round}`, `raced-${round}`];
     await put(ann, shared).then(() => put(ann, `+2547000004${round}`)).then(() => put(bea));

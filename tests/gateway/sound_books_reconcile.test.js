@@ -18,7 +18,7 @@ before(async () => {
 after(() => site?.close());
 
 async function open(t, name) {
-  const firm = new Firm(site, network, name, sqliteFile(site, name));
+  const firm = new Firm(site, network, name, sqliteFile(site, name), { recordsVersion: 1 });
   t.after(() => firm.gateways[0].kill());
   await firm.setUp([]);
   await Promise.all([firm.addCustomer("ann", {}, { USD: "100" }), firm.addCustomer("bea")]);

@@ -3,11 +3,13 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
+import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { beneficiaryOf, frontOf, gate, outcome, person, speakAs, stallScreening } from "./partner_firms.js";
 import { rowsOf, steer, untilItIs } from "./payouts.js";
 import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork } from "./processes.js";
 import { randomHex } from "./rival.js";
+import { whileStopped } from "./setbacks.js";
 
 // Needs a calm disk: names change while a transfer waits, and its authorization lasts 5 s.
 
@@ -178,4 +180,14 @@ test("no money for a customer's former name arrives after its change of name was
   allow();
   if (outcome(await sending) === "confirmed") await east.receiver.expect("remittance.received", (it) => it.customer === id);
   assert.deepEqual(await east.balances(id), await onceRenamed);
+});
+
+knownBug(1147, test)("a restart gives a partner no new guesses at a name", async () => {
+  await clearOfMidnight();
+  const { phone } = await newPayee("Kamau");
+  const guess = (...names) => shop.send("POST", "/v1/remittances", order(phone, { beneficiary: person(...names) }), { key: `again-${names[0]}` });
+  const answerTo = (...names) => eventually("east answers", () => guess(...names).then(({ body }) => ["declined", "too_many_look_ups"].find((it) => it === body.code)));
+  await answerTo(..."abcdefghij");
+  await whileStopped(east, () => {}).then(() => east.ready());
+  assert.equal(await answerTo("k"), "too_many_look_ups");
 });

@@ -5,10 +5,9 @@ import { readFile, readdir, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { Site, run, sqliteFile, startNetwork, trellis } from "./processes.js";
-import { whileStopped } from "./setbacks.js";
+import { loseSpare, whileStopped } from "./setbacks.js";
 
 let site, network, north, east, file, node, sent;
 
@@ -60,13 +59,15 @@ test("reconciliation finds money that was moved between two customers, with entr
   assert.deepEqual([exitCode, (await north.reconcile()).exitCode], [1, 0]);
 });
 
-knownBug(1149, test)("so it does if the checksum is deleted on the books' first day", async () => {
+test("so it does if the checksum is deleted on the books' first day, and the spare copy too", async () => {
   await forge(north, 1).then(() => north.database.execute("DELETE FROM balance_checksum"));
-  assert.equal((await north.reconcile().finally(() => forge(north, -1))).exitCode, 1);
+  assert.equal((await north.reconcile()).exitCode, 1);
+  await whileStopped(north, () => loseSpare(north)).then(() => north.ready());
+  assert.equal((await north.reconcile()).exitCode, 1, "a new checksum has made the forgery pass");
 });
 
 test("neither a later payment nor deleting the checksum hides that, and a rebuild mends it", async () => {
-  const firm = new Firm(site, network, "south", sqliteFile(site, "south"), { nodes: [node] });
+  const firm = new Firm(site, network, "south", sqliteFile(site, "south"), { nodes: [node], recordsVersion: 1 });
   await firm.setUp([]);
   await Promise.all([firm.addCustomer("ann", {}, { USD: "100" }), firm.addCustomer("bea")]);
   const pay = () => firm.settle("/v1/payments", { from: "ann", to: "bea", amount: "1", asset: "USD" });

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use trellis_books::rows::Address;
+use trellis_books::rows::{Address, Head};
 use trellis_books::{AccountKeys, RecordsVersion, ViewKey};
 use trellis_keys::key_file::{self, KeyFileError};
 use trellis_ledger::{Hash, PublicKey, SecretKey};
@@ -144,6 +144,13 @@ impl Seeds {
     pub fn signing_key(&self, key: &PublicKey) -> Result<SecretKey, SetupError> {
         let found = (self.account_keys().into_iter()).find(|it| it.view.signer == *key);
         Ok(found.ok_or_else(|| self.missing())?.signing)
+    }
+
+    /// That of the account's key at that `head`.
+    pub fn records_version(&self, head: &Head) -> RecordsVersion {
+        let key = head.account.as_ref().map(|it| it.key);
+        let keys = (self.account_keys().into_iter()).find(|it| Some(it.view.signer) == key);
+        keys.map_or(RecordsVersion::One, |it| it.view.version())
     }
 
     /// Those that the account with this tag can have had, or may move to.

@@ -331,6 +331,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         policy.clone(),
     ));
     tasks.spawn(books.clone().finish_erasures());
+    tasks.spawn(orders.clone().fill_contacts());
     tasks.spawn(end_expired(books.clone(), intake.clone()));
     tasks.spawn(older.sweep_lost_addresses(!config.restarts.is_empty()));
     tasks.spawn(Rotation::new(config, books, intake, nodes).run());

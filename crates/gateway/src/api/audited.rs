@@ -14,6 +14,8 @@ pub struct Audited<'a> {
     pub key: Option<&'a str>,
     /// Whom it is about, if the request does not say.
     pub customer: Option<Text>,
+    /// It ties a failure's entry to its request's. An erasure must know which of two changes to a customer was refused.
+    pub request: Option<u32>,
 }
 
 impl Audited<'_> {
@@ -38,7 +40,9 @@ impl Audited<'_> {
     async fn write(&self, name: &str, value: Value) -> Reply<()> {
         let key = self.key.map(|key| ("idempotency_key", json!(key)));
         let customer = self.customer.as_ref().map(|id| ("customer", json!(id)));
-        let detail = Value::from_iter(key.into_iter().chain(customer).chain([(name, value)]));
+        let request = self.request.map(|it| ("request", json!(it)));
+        let fields = [key, customer, request, Some((name, value))];
+        let detail = Value::from_iter(fields.into_iter().flatten());
         let actor = format!("token {}", self.token);
         self.books.audit(&actor, self.action, &detail).await
     }

@@ -198,6 +198,7 @@ async fn carry_out(
         action,
         key: Some(&key),
         customer: None,
+        request: None,
     };
     Box::pin(audited.begin(&body)).await?;
     let outcome = paying.await;

@@ -70,6 +70,7 @@ pub async fn audit_changes(
         action: &action,
         key: key.as_deref(),
         customer: party_concerned(&api.books, parts.uri.path(), &body).await,
+        request: action.starts_with("PUT /v1/customers/").then(rand::random),
     };
     match form {
         Some(fields) => audited.begin_form(fields).await?,

@@ -18,9 +18,9 @@ pub struct AuditLog {
 }
 
 impl AuditLog {
-    pub fn new(putting_back: PuttingBack, is_kept: bool) -> AuditLog {
-        let append = async |putting_back: PuttingBack, entries| {
-            let entries = withhold_erased(&putting_back.database, entries).await?;
+    pub fn new(putting_back: PuttingBack, firm: &str, is_kept: bool) -> AuditLog {
+        let append = async |(putting_back, firm): (PuttingBack, Arc<str>), entries| {
+            let entries = withhold_erased(&putting_back.database, &firm, entries).await?;
             let (chain, replies) = (&putting_back.chain, vec![(); entries.len()]);
             if let Some(entries) = chain.append(entries, IfCutShort::GiveBack).await? {
                 putting_back.finish().await?;
@@ -28,10 +28,11 @@ impl AuditLog {
             }
             Ok(replies)
         };
+        let shared = (putting_back.clone(), Arc::from(firm));
         AuditLog {
             is_kept: is_kept.into(),
-            chain: putting_back.chain.clone(),
-            appends: Batcher::new(move |entries| append(putting_back.clone(), entries)),
+            chain: putting_back.chain,
+            appends: Batcher::new(move |entries| append(shared.clone(), entries)),
         }
     }
 }

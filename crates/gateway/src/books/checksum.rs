@@ -6,13 +6,26 @@
 //! watches the row therefore learns no balance's hash, and cannot make it fit other balances without the first seed.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use trellis_books::Table;
 use trellis_books::rows::{Balance, Head};
+use trellis_books::{RecordsVersion, Table};
 use trellis_ledger::encode;
 
 use super::tables::next_page;
 use crate::database::{Result, Session};
 use crate::keys::Keys;
+use crate::seeds::Seeds;
+
+/// The beginning of a checksum that vouches for nothing.
+pub const NEVER: u64 = u64::MAX;
+
+/// When one would begin for books that lack it at that `head`. Every release that reads version 2 of the records keeps one, so
+/// books of that version have had theirs deleted.
+pub fn beginning_ms(head: &Head, seeds: &Seeds) -> u64 {
+    match seeds.records_version(head) {
+        RecordsVersion::One => head.close_time_ms,
+        _ => NEVER,
+    }
+}
 
 pub struct Checksum<'a>(pub &'a Keys);
 
@@ -46,7 +59,12 @@ impl Checksum<'_> {
     }
 
     /// For books that lack one, it takes their balances for right. Reconciliation judges whether they could lack one by then.
-    pub async fn read_or_begin(&self, session: &mut Session, head: &Head) -> Result<Sum> {
+    pub async fn read_or_begin(
+        &self,
+        session: &mut Session,
+        head: &Head,
+        seeds: &Seeds,
+    ) -> Result<Sum> {
         if let Some(sum) = self.read(session, head).await? {
             return Ok(sum);
         }
@@ -56,7 +74,7 @@ impl Checksum<'_> {
         );
         Ok(Sum {
             value: self.count(session).await?,
-            since_ms: head.close_time_ms,
+            since_ms: beginning_ms(head, seeds),
         })
     }
 

@@ -6,7 +6,7 @@
 use trellis_books::DAY_MS;
 use trellis_books::rows::Head;
 
-use super::checksum::{Checksum, Sum};
+use super::checksum::{Checksum, NEVER, Sum, beginning_ms};
 use super::save::lock_head;
 use super::{Books, read_head};
 use crate::database::{Result, Session};
@@ -31,7 +31,9 @@ impl Books {
         if !has_one {
             let mut session = self.database.transaction().await?.without_haste().await?;
             let (checksum, head) = (Checksum(&self.keys), lock_head(&mut session).await?);
-            let sum = checksum.read_or_begin(&mut session, &head).await?;
+            let sum = checksum
+                .read_or_begin(&mut session, &head, &self.seeds)
+                .await?;
             checksum.write(&mut session, &head, sum).await?;
             session.commit().await?;
         }
@@ -50,7 +52,11 @@ impl Books {
         let head = read_head(&mut session).await?;
         Ok(match checksum.read(&mut session, &head).await? {
             Some(_) => self.true_checksum(&mut session, &head).await?.is_none(),
-            None => !self.may_lack_checksum(head.close_time_ms).await,
+            None => {
+                !self
+                    .may_lack_checksum(beginning_ms(&head, &self.seeds))
+                    .await
+            }
         })
     }
 
@@ -71,8 +77,9 @@ impl Books {
 
     async fn may_lack_checksum(&self, close_time_ms: u64) -> bool {
         let first = self.database.spare().notes(NOTE).await;
-        first
-            .values()
-            .all(|it| close_time_ms < it.unsigned_abs() + UPGRADE_MS)
+        close_time_ms != NEVER
+            && first
+                .values()
+                .all(|it| close_time_ms < it.unsigned_abs() + UPGRADE_MS)
     }
 }

@@ -22,6 +22,9 @@ pub struct Contact {
     pub phone_lost: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub name_lost: bool,
+    /// The details that had what is lost. A twin may yet put them back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier: Option<Hash>,
 }
 
 /// What a contact's hash says of it.
@@ -72,11 +75,39 @@ impl Contact {
             return self.clone();
         }
         let shape = hash.map(Shape::of).unwrap_or_default();
-        Contact {
+        let changed = Contact {
             phone: given.phone.as_ref().unwrap_or(&self.phone).clone(),
             name: given.name.as_ref().unwrap_or(&self.name).clone(),
             phone_lost: self.phone_lost && given.phone.is_none() && !shape.has_no_phone,
             name_lost: self.name_lost && given.name.is_none() && !shape.has_no_name,
+            earlier: if self.has_lost_both() {
+                hash
+            } else {
+                self.earlier
+            },
+        };
+        changed.without_needless_pointer()
+    }
+
+    /// With what it has lost, from the `earlier` details that it names. Those may have lost that too.
+    pub fn filled_from(&self, earlier: Contact) -> Contact {
+        let mut filled = Contact {
+            earlier: earlier.earlier,
+            ..self.clone()
+        };
+        if self.phone_lost {
+            (filled.phone, filled.phone_lost) = (earlier.phone, earlier.phone_lost);
+        }
+        if self.name_lost {
+            (filled.name, filled.name_lost) = (earlier.name, earlier.name_lost);
+        }
+        filled.without_needless_pointer()
+    }
+
+    fn without_needless_pointer(self) -> Contact {
+        Contact {
+            earlier: self.earlier.filter(|_| self.has_lost_any()),
+            ..self
         }
     }
 

@@ -87,6 +87,16 @@ impl Books {
         as_of: u64,
     ) -> Reply<Hash> {
         let since_ms = now_ms().max(self.working.head().close_time_ms + 1);
+        self.keep_dated(customer, contact, as_of, since_ms).await
+    }
+
+    pub async fn keep_dated(
+        &self,
+        customer: &Text,
+        contact: &Contact,
+        as_of: u64,
+        since_ms: u64,
+    ) -> Reply<Hash> {
         let mut dated = serde_json::json!(contact);
         dated["since_ms"] = since_ms.into();
         let text = dated.to_string();

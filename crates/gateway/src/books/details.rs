@@ -126,7 +126,7 @@ pub(super) async fn insert(
 }
 
 /// Details that were read before an erasure, and written after it, count as erased. As lost ones, a partner would give them back.
-async fn note_kept_out(session: &mut Session, hashes: &[Hash]) -> Result<Vec<Spared>> {
+pub(super) async fn note_kept_out(session: &mut Session, hashes: &[Hash]) -> Result<Vec<Spared>> {
     let mut known = kept_of(session, hashes.into()).await?;
     let erased: Vec<ErasedRow> = session.select(ERASED_ID, hashes.to_vec()).await?;
     known.extend(erased.iter().map(|it| it.id));
@@ -174,14 +174,15 @@ pub(super) async fn describe(
     Ok(described.into_iter().map(Spared::Beneficiary).collect())
 }
 
+#[derive(sqlx::FromRow)]
+struct Named {
+    #[sqlx(try_from = "Cell")]
+    id: Hash,
+}
+
 /// Those of `hashes` that have a row.
 pub(super) async fn kept_of(session: &mut Session, hashes: Vec<Hash>) -> Result<HashSet<Hash>> {
-    #[derive(sqlx::FromRow)]
-    struct Found {
-        #[sqlx(try_from = "Cell")]
-        id: Hash,
-    }
-    let found: Vec<Found> = session
+    let found: Vec<Named> = session
         .query_by("SELECT id", DETAILS_ID, hashes, "")
         .await?;
     Ok(found.into_iter().map(|it| it.id).collect())
@@ -254,8 +255,23 @@ pub async fn follow_profiles(session: &mut Session, customers: &Table<Customer>)
         }
     }
     session.delete(LOST_CUSTOMER, changed).await?;
-    session.delete(DETAILS_ID, replaced).await?;
     let sql = format!("INSERT INTO lost_details (customer, id) SELECT customer, id FROM given
-        WHERE NOT EXISTS (SELECT 1 FROM personal_details WHERE id = given.id AND {}) ON CONFLICT (customer) DO UPDATE SET id = excluded.id", Contact::KNOWS_BOTH);
-    session.execute_given(LOST_CUSTOMER.table, &new, &sql).await
+        WHERE NOT EXISTS (SELECT 1 FROM personal_details WHERE id = given.id AND {}) ON CONFLICT (customer) DO UPDATE SET id = excluded.id RETURNING id", Contact::KNOWS_BOTH);
+    let lost: Vec<Named> = (session.query_given(LOST_CUSTOMER.table, &new, &sql, vec![])).await?;
+    // They may have come back just after their successor was written.
+    let needed = contacts(session, lost.iter().map(|it| it.id).collect()).await?;
+    let needed = HashSet::<_>::from_iter(needed.values().filter_map(|it| it.earlier));
+    replaced.retain(|it| !needed.contains(it));
+    session.delete(DETAILS_ID, replaced).await
+}
+
+/// Those of `hashes` that the database has.
+pub(super) async fn contacts(
+    session: &mut Session,
+    hashes: Vec<Hash>,
+) -> Result<HashMap<Hash, Contact>> {
+    let read = |row: DetailsRow| Some((row.id, serde_json::from_str(&row.details).ok()?));
+    Ok((find_rows(session, hashes).await?.into_iter())
+        .filter_map(read)
+        .collect())
 }

@@ -49,15 +49,26 @@ pub async fn among(
 ) -> Result<String> {
     let sql = "SELECT bucket FROM erased_numbers WHERE customer = $1";
     let buckets: Vec<(i64,)> = session.query(sql, vec![customer.into()]).await?;
-    let mut fitting = Vec::from_iter(
-        numbers
-            .iter()
-            .filter(|it| buckets.contains(&(bucket_of(it),)))
-            .cloned(),
-    );
+    let fitting = numbers
+        .iter()
+        .filter(|it| buckets.contains(&(bucket_of(it),)));
+    Ok(unheld(session, fitting.cloned().collect()).await?.join(" "))
+}
+
+/// The same for all erased customers together.
+pub async fn among_any(session: &mut Session, numbers: Vec<String>) -> Result<Vec<String>> {
+    let mut fitting = Vec::new();
+    for number in unheld(session, numbers).await? {
+        let bucket = format!("erased_numbers WHERE bucket = {}", bucket_of(&number));
+        fitting.extend(session.has_rows(&bucket).await?.then_some(number));
+    }
+    Ok(fitting)
+}
+
+async fn unheld(session: &mut Session, mut numbers: Vec<String>) -> Result<Vec<String>> {
     let held: Vec<(String,)> = session
-        .query_by("SELECT phone", DETAILS_PHONE, fitting.clone(), "")
+        .query_by("SELECT phone", DETAILS_PHONE, numbers.clone(), "")
         .await?;
-    fitting.retain(|it| held.iter().all(|(phone,)| phone != it));
-    Ok(fitting.join(" "))
+    numbers.retain(|it| held.iter().all(|(phone,)| phone != it));
+    Ok(numbers)
 }

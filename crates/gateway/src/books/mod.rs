@@ -57,6 +57,7 @@ mod references;
 mod refusals;
 mod remittances;
 mod reports;
+mod returned_contacts;
 mod review_ids;
 mod review_queue;
 mod reviews;
@@ -115,6 +116,7 @@ pub use self::remittances::{
     as_banks_print, issuers_order_id, owner_of_credit, redemption_id,
 };
 pub use self::reports::ByAsset;
+pub use self::returned_contacts::Returned;
 pub use self::review_queue::{LONGEST_PAUSE_MS, ReviewWork};
 pub use self::reviews::{BLOCKED, FOUND_AGAIN, UNSCREENED};
 pub use self::search::{PaymentFilter, PaymentPage};
@@ -135,7 +137,7 @@ pub struct Books {
     firm: String,
     address: PublicKey,
     keys: Arc<Keys>,
-    seeds: Seeds,
+    seeds: Arc<Seeds>,
     genesis: Genesis,
     network: Hash,
     /// As it was at the start.

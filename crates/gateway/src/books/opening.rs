@@ -120,7 +120,9 @@ impl Books {
             database: database.clone(),
             chain: Chain::new(&database, &keys, owner.audit_mark_file),
         };
+        let seeds = Arc::new(owner.seeds);
         let saver = Saver {
+            seeds: seeds.clone(),
             putting_back: putting_back.clone(),
             database: database.clone(),
             firm: firm.clone(),
@@ -130,10 +132,11 @@ impl Books {
         };
         let mut tasks = JoinSet::from_iter([saver.run()]);
         tasks.spawn(threads);
+        let audit_log = AuditLog::new(putting_back.clone(), &firm, owner.has_compliance);
         Ok(Books {
             firm,
             address: head.address,
-            audit_log: AuditLog::new(putting_back.clone(), owner.has_compliance),
+            audit_log,
             putting_back,
             erasure_finished: Default::default(),
             details: Details::new(
@@ -141,7 +144,7 @@ impl Books {
                 DetailsCache::new(&database, &working.position, &progress),
             ),
             keys,
-            seeds: owner.seeds,
+            seeds,
             genesis,
             network: owner.network,
             unkept: Unkept::read(&mut session).await?,

@@ -21,6 +21,11 @@ impl Books {
         crate::clock::now_ms().saturating_sub(self.working.head().close_time_ms) > 3_000
     }
 
+    /// The time by which anything is deleted for its age. It is the last ledger's at most, so a clock that is ahead deletes nothing.
+    pub fn proven_time_ms(&self) -> u64 {
+        crate::clock::now_ms().min(self.working.head().close_time_ms)
+    }
+
     /// The answer under `id` once it is not pending, or as it is at the `deadline`.
     pub async fn settled(&self, id: Id, deadline: Instant) -> Result<Option<Answered>, ApiError> {
         let found = self.look(move |rows| rows.tables.answers.get(&id).cloned());

@@ -19,6 +19,7 @@ use super::save::{Save, lock_head};
 use super::working::WorkingSet;
 use crate::database::{Database, DatabaseError, Result};
 use crate::keys::Keys;
+use crate::seeds::Seeds;
 
 /// A transaction takes no more ledgers once it has this many rows, which is about a second's work. The more it takes, the fewer
 /// remittances are written twice, as pending and as ended.
@@ -37,6 +38,7 @@ pub struct Saver {
     pub putting_back: PuttingBack,
     pub firm: String,
     pub keys: Arc<Keys>,
+    pub seeds: Arc<Seeds>,
     pub working: Arc<WorkingSet>,
     pub progress: Arc<Progress>,
 }
@@ -113,7 +115,7 @@ impl Saver {
             return Ok(None);
         }
         // First, since it may have to count the balances as they are at that head.
-        let sum = (Checksum(&self.keys).read_or_begin(&mut session, &head)).await?;
+        let sum = (Checksum(&self.keys).read_or_begin(&mut session, &head, &self.seeds)).await?;
         let mut save = Save::begin(session, ledgers).await?;
         save.delete().await?;
         Ok(Some(Locked { save, sum, began }))

@@ -11,6 +11,7 @@ use trellis_books::{Authority, Change, Credential, Decision, Money, Request, Tex
 
 use super::{Orders, unrecorded};
 use crate::books::{Contact, Known, show_customer};
+use crate::clock::now_ms;
 use crate::error::{ErrorCode, Reply};
 use crate::intake::grounds;
 use crate::model::{
@@ -20,6 +21,8 @@ use crate::money::Assets;
 use crate::phone_prefix::without_trunk_zero;
 
 const CUSTOMERS_AT_ONCE: usize = 4_000;
+/// A clock that is no further ahead of the ledgers' is left alone.
+const CLOCK_SLACK_MS: u64 = 100;
 
 impl Orders {
     /// Creates the customer, or changes the details that are given. Taking a number from a customer lets the next one to
@@ -53,22 +56,30 @@ impl Orders {
                 .transpose()?;
             self.check_free(&id, phone.clone(), may_take_phone).await?;
             let may_rename = known.row.is_some() && details.name.is_some();
+            let dated_ms = now_ms();
             let mut profile = self.profile(&id, known, &contact).await?;
+            let dated = (profile.details).filter(|it| Some(*it) != hash && contact.phone.is_some());
             profile.accepts_remittances = details
                 .accepts_remittances
                 .unwrap_or(profile.accepts_remittances);
             let (shown, change) = (
-                show_customer(&profile, contact, since),
+                show_customer(&profile, contact.clone(), since),
                 Change::Customer {
                     profile,
                     phone,
                     may_take_phone,
                 },
             );
-            match self
+            let decision = self
                 .ask(Request::Change { change, since }, &grounds)
-                .await?
+                .await?;
+            if let (Decision::Done, Some(dated)) = (&decision, dated)
+                && dated_ms > self.books.working.head().close_time_ms + CLOCK_SLACK_MS
             {
+                // The change stands without this.
+                let _ = Box::pin(self.date_back(&id, dated, &contact, &grounds)).await;
+            }
+            match decision {
                 Decision::Done if may_rename => {
                     let pays_it = |deal: &records::Deal| {
                         deal.credit.iter().any(|it| it.holder() == Some(&id))
@@ -108,7 +119,12 @@ impl Orders {
     }
 
     /// The writer has the last word. This only keeps the details of a request that will fail out of the database.
-    async fn check_free(&self, id: &Text, phone: Option<Text>, may_take: bool) -> Reply<()> {
+    pub(super) async fn check_free(
+        &self,
+        id: &Text,
+        phone: Option<Text>,
+        may_take: bool,
+    ) -> Reply<()> {
         let Some(phone) = phone else { return Ok(()) };
         let found = (self.books).look(move |rows| {
             (

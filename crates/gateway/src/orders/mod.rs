@@ -8,6 +8,7 @@
 
 mod answers;
 mod cases;
+mod contacts;
 mod customers;
 mod erasing;
 mod intents;

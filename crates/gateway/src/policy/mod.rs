@@ -231,10 +231,8 @@ impl InForce {
     /// That of the account's key, as of the books' last ledger.
     pub fn records_version(&self) -> RecordsVersion {
         let books = &self.0.books;
-        let key = books.postings().borrow().account.as_ref().map(|it| it.key);
-        let mut all = books.seeds().account_keys().into_iter();
-        let keys = all.find(|it| Some(it.view.signer) == key);
-        keys.map_or(RecordsVersion::One, |it| it.view.version())
+        let head = books.postings().borrow().clone();
+        books.seeds().records_version(&head)
     }
 
     /// This process's `link` to a firm, if that is a partner. A twin's file may have it, so lacking one is no final answer.

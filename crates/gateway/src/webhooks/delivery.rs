@@ -108,7 +108,10 @@ pub async fn heed_events(books: Arc<Books>, gateway: String) -> Infallible {
 pub async fn pass_over_events(books: Arc<Books>, gateway: String) -> Infallible {
     let mut has_warned = false;
     loop {
-        match books.pass_over_events(&gateway, now_ms()).await {
+        match books
+            .pass_over_events(&gateway, books.proven_time_ms())
+            .await
+        {
             Ok(Some(sender)) if !has_warned => {
                 has_warned = true;
                 tracing::warn!(

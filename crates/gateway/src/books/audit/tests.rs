@@ -30,7 +30,7 @@ impl Fixture {
     async fn log(&mut self, gateway: &str, action: &str) {
         let anchor = self.folder.path().join(gateway);
         self.books.putting_back.chain = Chain::new(&self.books.database, self.books.keys(), anchor);
-        self.books.audit_log = AuditLog::new(self.books.putting_back.clone(), true);
+        self.books.audit_log = AuditLog::new(self.books.putting_back.clone(), "north", true);
         let written = self.books.audit(gateway, action, &serde_json::Value::Null);
         written.await.unwrap();
     }

@@ -40,12 +40,15 @@ fn is_put(entry: &&AuditEntry) -> bool {
     entry.action.starts_with(PUT_CUSTOMER)
 }
 
-/// A failure belongs to the same token's latest request to that path which has none yet.
+/// Both entries have the same number as their `request`. Earlier releases wrote none, so there a failure belongs to the same token's
+/// latest request to that path which has none yet.
 fn pair<'a>(entries: impl Iterator<Item = &'a AuditEntry>) -> HashMap<u64, Failure> {
     let (mut requests, mut failures) = (HashMap::<_, Vec<u64>>::new(), HashMap::new());
     for entry in entries {
-        let open = requests.entry((&entry.actor, &entry.action)).or_default();
-        match failure_in(entry) {
+        let detail: Value = serde_json::from_str(&entry.detail).unwrap_or_default();
+        let request = (&entry.actor, &entry.action, detail["request"].as_u64());
+        let open = requests.entry(request).or_default();
+        match failure_in(&detail) {
             Some(failure) => failures.extend(open.pop().map(|it| (it, failure))),
             None => open.push(entry.sequence),
         }
@@ -53,11 +56,33 @@ fn pair<'a>(entries: impl Iterator<Item = &'a AuditEntry>) -> HashMap<u64, Failu
     failures
 }
 
-fn failure_in(entry: &AuditEntry) -> Option<Failure> {
-    let detail: Value = serde_json::from_str(&entry.detail).ok()?;
+fn failure_in(detail: &Value) -> Option<Failure> {
     match detail.get("failed") {
         Some(code) if *code == json!(ErrorCode::PhoneTaken) => Some(Failure::PhoneTaken),
         Some(_) => Some(Failure::Refused),
         None => detail.get("undecided").and(Some(Failure::Undecided)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::books::audit_chain::unchained;
+
+    /// Bug 1642.
+    #[test]
+    fn a_failure_belongs_to_its_own_request_or_in_an_older_log_to_the_latest() {
+        for (first, second, refused) in [(json!(7), json!(8), 1), (Value::Null, Value::Null, 2)] {
+            let details = [
+                json!({ "request": first, "body": "{}" }),
+                json!({ "request": second, "body": "{}" }),
+                json!({ "request": first, "failed": "bad_request" }),
+            ];
+            let entries = Vec::from_iter((1..).zip(details).map(|(sequence, detail)| AuditEntry {
+                sequence,
+                ..unchained("token all", "PUT /v1/customers/bea", &detail)
+            }));
+            assert_eq!(pair(entries.iter()), [(refused, Failure::Refused)].into());
+        }
     }
 }

@@ -49,7 +49,8 @@ impl Books {
                 }
                 report(recalling_spares::answer(&self.putting_back, &name).await);
                 report(adopt(&self.database).await);
-                if report(self.database.spare().prune(most_bytes).await) != Some(true) {
+                let pruned = (self.database.spare()).prune(self.proven_time_ms(), most_bytes);
+                if report(pruned.await) != Some(true) {
                     sleep(POLL).await;
                 }
             }

@@ -15,7 +15,7 @@ use super::refunds::read_id;
 use crate::books::customers::saved_contact;
 use crate::books::details;
 use crate::books::details_row::DetailsRow;
-use crate::books::{Books, tables};
+use crate::books::{Books, Kept, tables};
 use crate::clock::now_ms;
 use crate::database::{Cell, Columns, Key, Result, Session};
 use crate::ivms101::{Person, WITHHELD};
@@ -36,6 +36,8 @@ const AWAITED_MS: u64 = 15_000;
 /// due [`NEVER`].
 const LATE_MS: u64 = AWAITED_MS - 2_000;
 const NEVER: u64 = i64::MAX as u64;
+/// From when a remittance reads its sender's details until it has paid. Its waits for partners and ledgers add up to less.
+const UNDER_WAY_MS: u64 = 120_000;
 
 /// SQL for whether the database has all details of the row `lost`, or has erased them. They can come while its ledger is being saved, or later.
 fn is_whole(lost: &str) -> String {
@@ -331,6 +333,7 @@ impl Books {
         let lack_only_names = details::find_rows(&mut session, asked.clone()).await?;
         let lack_only_names = HashSet::<_>::from_iter(lack_only_names.iter().map(|it| it.id));
         let (mut rows, mut payees, mut put_off) = (Vec::new(), Vec::new(), Vec::new());
+        let mut erased = Vec::new();
         let answers = HashMap::<_, _>::from_iter(answers.iter().map(|it| (it.0.details, &it.1)));
         for mut lost in session.take::<Lost>(RECALL, asked).await? {
             let answer = answers.get(&lost.details).and_then(|it| it.as_ref());
@@ -341,6 +344,19 @@ impl Books {
                     recalled,
                     self.descriptions(&mut session, &lost).await?,
                 );
+            }
+            if let Some(recalled) = answer
+                && restored.is_some()
+                && !lack_only_names.contains(&lost.details)
+            {
+                match self.sender_in(&mut session, &lost, recalled).await? {
+                    Kept::Present(()) => {}
+                    Kept::Lost => restored = None,
+                    Kept::Erased { .. } => {
+                        erased.push(lost.details);
+                        continue;
+                    }
+                }
             }
             if let Some((row, payee)) = restored {
                 payees.push((row.id, payee));
@@ -360,8 +376,40 @@ impl Books {
         }
         let mut spared = details::insert(&mut session, rows).await?;
         spared.extend(details::describe(&mut session, &payees).await?);
+        spared.extend(details::note_kept_out(&mut session, &erased).await?);
         session.insert(RECALL.table, &put_off).await?;
         self.database.commit_with_spare(session, &spared).await
+    }
+
+    /// A remittance can read its sender's details before an erasure, and be recorded after it. No record says so. So one that has
+    /// paid just after an erasure gets its details back only if they say nothing else of the sender than the books do. While
+    /// the books' own are lost, it waits.
+    async fn sender_in(
+        &self,
+        session: &mut Session,
+        lost: &Lost,
+        Recalled { particulars, .. }: &Recalled,
+    ) -> Result<Kept<()>> {
+        let sql = format!(
+            "SELECT 1 FROM erasure_times AS erasure WHERE customer = $1 AND close_time_ms + {UNDER_WAY_MS} >
+                (SELECT close_time_ms FROM posted_entries WHERE customer = $1 AND ledger = $2 LIMIT 1)"
+        );
+        let params = vec![lost.customer.as_str().into(), lost.ledger.into()];
+        if lost.is_credit == 1 || session.first::<()>(&sql, params).await?.is_none() {
+            return Ok(Kept::Present(()));
+        }
+        let contact = saved_contact(session, &lost.customer).await?;
+        let pseudonym = self.keys().pseudonym(&lost.firm, &lost.customer);
+        let present = Person::of_customer(&pseudonym, contact.name.as_deref());
+        let originator = (particulars.ivms101.as_ref()).and_then(|it| it.originator.as_ref());
+        let phone = particulars.details.get("sender_phone");
+        let differs = originator.is_some_and(|it| json!(it.originator_person) != json!([present]))
+            || phone.is_some_and(|it| Some(it) != contact.phone.as_ref());
+        Ok(match (differs, contact.has_lost_any()) {
+            (false, _) => Kept::Present(()),
+            (true, true) => Kept::Lost,
+            (true, false) => Kept::Erased { rest: None },
+        })
     }
 
     async fn descriptions(&self, session: &mut Session, lost: &Lost) -> Result<Vec<Person>> {

@@ -134,7 +134,7 @@ impl Books {
             let events = Vec::from_iter(
                 (0..ledger.events.len() as u32).map(|it| (it, mark.covers(place(it)))),
             );
-            let is_recent = ledger.close_time_ms.saturating_add(KEEP_MS) > now_ms;
+            let is_recent = ledger.close_time_ms.saturating_add(KEEP_MS) > self.proven_time_ms();
             let alike = events.chunk_by(|a, b| a.1 == b.1);
             for run in alike.flat_map(|it| it.chunks(MAX_BATCH_SIZE)) {
                 let (index, is_taken) = run[0];
@@ -186,7 +186,10 @@ impl Books {
         let old = "SELECT id FROM webhooks WHERE taken_ms < $1 AND due_ms IS NULL LIMIT $2";
         let forget = format!("DELETE FROM webhooks WHERE {}", among(&session, old));
         let most = (rows.len() + ROWS_AT_ONCE) as u64;
-        let params = vec![now_ms.saturating_sub(KEEP_MS).into(), most.into()];
+        let params = vec![
+            self.proven_time_ms().saturating_sub(KEEP_MS).into(),
+            most.into(),
+        ];
         session.execute(&forget, params).await?;
         session.commit().await
     }

@@ -240,14 +240,14 @@ impl Spare {
         HashMap::from_iter(notes.await.unwrap_or_default())
     }
 
-    /// Deletes some of the oldest batches, if they are too old or the rest would be over `most_bytes` with them. Returns whether it did.
-    pub async fn prune(&self, most_bytes: u64) -> Result<bool> {
+    /// Deletes some of the oldest batches, if they are too old at `time_ms`, or the rest would be over `most_bytes` with them. Returns whether it did.
+    pub async fn prune(&self, time_ms: u64, most_bytes: u64) -> Result<bool> {
         let sql = "SELECT id FROM (
                 SELECT id, SUM(bytes) OVER (ORDER BY id) - bytes AS freed FROM (SELECT id, octet_length(text) AS bytes FROM bodies ORDER BY id LIMIT $1)
             ) WHERE id < $2 OR $3 + freed < (
             SELECT (page_count - freelist_count) * page_size FROM pragma_page_count, pragma_freelist_count, pragma_page_size)
             ORDER BY id DESC LIMIT 2";
-        let oldest = now_ms().saturating_sub(KEEP_MS) * PLACES_IN_A_MS;
+        let oldest = time_ms.saturating_sub(KEEP_MS) * PLACES_IN_A_MS;
         let params = [BATCHES_IN_A_PRUNING, oldest, most_bytes].map(Param::from);
         let [(last,), _] = self.query::<(i64,)>(sql, params.into()).await?[..] else {
             return Ok(false);

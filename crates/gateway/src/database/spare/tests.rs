@@ -20,8 +20,8 @@ async fn a_full_file_keeps_its_newest_batches() {
     for number in 0..200 {
         spare.append("", format!("{number:10000}")).await.unwrap();
     }
-    assert!(!spare.prune(3_000_000).await.unwrap());
-    while spare.prune(1_000_000).await.unwrap() {}
+    assert!(!spare.prune(now_ms(), 3_000_000).await.unwrap());
+    while spare.prune(now_ms(), 1_000_000).await.unwrap() {}
     let left = texts(&spare).await;
     assert!((30..100).contains(&left.len()));
     assert_eq!(left[0].1.trim(), (200 - left.len()).to_string());
@@ -34,7 +34,7 @@ async fn a_full_file_of_a_few_large_batches_keeps_as_many_as_fit() {
     let spare = owned(&folder).await;
     for number in 1..=12 {
         spare.append("", "x".repeat(200_000)).await.unwrap();
-        while spare.prune(1_000_000).await.unwrap() {}
+        while spare.prune(now_ms(), 1_000_000).await.unwrap() {}
         assert!((number.min(4)..=5).contains(&texts(&spare).await.len()));
     }
 }
@@ -77,7 +77,7 @@ async fn many_erasures_in_one_batch_push_nothing_out() {
         let (place, text) = texts(&spare).await.remove(0);
         (spare.rewrite(place, text.len(), "y".repeat(length)).await).unwrap();
     }
-    assert!(!spare.prune(400_000).await.unwrap());
+    assert!(!spare.prune(now_ms(), 400_000).await.unwrap());
     assert_eq!(texts(&spare).await[0].1.trim_end(), "y".repeat(100_019));
 }
 
