@@ -5,7 +5,9 @@ import { after, before, test } from "node:test";
 
 import { Firm } from "./firms.js";
 import { outcome, relayTo } from "./partner_firms.js";
+import { untilItIs } from "./payouts.js";
 import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
+import { cloneOf } from "./setbacks.js";
 
 let site, network, link, firm, east, south;
 const pay = (asset) => firm.settle("/v1/payments", { from: "ann", to: "bob", amount: "1", asset });
@@ -71,6 +73,29 @@ test("a hold and the payment of a request keep their answers when the payer's nu
   await firm.addCustomer("dee", { phone: null });
   await firm.addCustomer("bob", { phone });
   assert.deepEqual(await sendBoth(), ["open", "confirmed"]);
+});
+
+test("a small payout is placed without waiting for a ledger, and still pays the holder that a number has just got", async (t) => {
+  const phone = "+15550002";
+  await Promise.all([firm.addCustomer("acme", {}, { USD: "10" }), firm.addCustomer("old", { phone }), firm.addCustomer("new")]);
+  const copy = await cloneOf(firm, "copy", [network.nodes[0].api]);
+  t.after(() => copy.gateways[0].kill());
+  copy.gateways[0].start();
+  await copy.ready();
+  const release = link.hold();
+  t.after(release);
+  await copy.addCustomer("old", { phone: null });
+  await copy.addCustomer("new", { phone });
+  // Otherwise the number would be in doubt, since no ledger has the new holder's details.
+  const [details] = await copy.database.query(`SELECT * FROM personal_details WHERE customer = 'new' AND phone = '${phone}'`);
+  await copy.gateways[0].kill();
+  const values = Object.values(details).map((it) => (it === null ? "NULL" : `'${it}'`));
+  await firm.database.execute(`INSERT INTO personal_details (${Object.keys(details)}) VALUES (${values})`);
+  const ordered = firm.settle("/v1/payouts", { from: "acme", asset: "USD", rows: [{ to: phone, amount: "1" }] });
+  const tiedToOld = `SELECT 1 FROM personal_details WHERE customer = 'acme' AND details LIKE '%"to":"old"%'`;
+  await eventually("its rows are kept", async () => (await firm.database.query(tiedToOld)).length > 0).finally(release);
+  await untilItIs(firm, await ordered, "completed");
+  assert.deepEqual([(await firm.balances("old")).USD, (await firm.balances("new")).USD], [undefined, "1.00"]);
 });
 
 /** Opens a desk, and returns the function that sends one remittance through it while its firm hears of no ledger. */
