@@ -9,7 +9,7 @@
 //! | `customers` | Ties each row within the firm to a customer's id |
 //! | `file` | Keeps the rows, which are personal details |
 //! | `ordering`, `steering` | Order a payout, and approve, pause, resume, cancel or retry it |
-//! | `runner`, `lane`, `row` | Send the rows of the payouts that are running |
+//! | `runner`, `unsaved`, `lane`, `row` | Send the rows of the payouts that are running |
 //! | `delays`, `held` | Keep track of the rows that wait for a firm, and see to those that wait for a review |
 //! | `window` | Says how many rows may be under way without delaying other payments |
 //! | `results` | Lists the rows with what became of them |
@@ -28,6 +28,7 @@ mod results;
 mod row;
 mod runner;
 mod steering;
+mod unsaved;
 mod uploads;
 mod window;
 
@@ -39,7 +40,7 @@ use trellis_books::Id;
 use trellis_books::rows::{Payout, PayoutStatus};
 
 pub use self::request::Format;
-use self::runner::Unsaved;
+use self::unsaved::Unsaved;
 use self::uploads::Uploads;
 use self::window::Windows;
 use crate::books::Books;

@@ -5,7 +5,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use trellis_books::Id;
@@ -44,27 +43,9 @@ struct Runner {
     renewed: Instant,
 }
 
-/// The payouts that were ordered here, each with a ledger that has it, until that is saved. So their rows wait for no save.
-#[derive(Default)]
-pub struct Unsaved(watch::Sender<Vec<(Id, u64)>>);
-
-impl Unsaved {
-    pub fn add(&self, payout: Id, ledger: u64) {
-        self.0.send_modify(|it| it.push((payout, ledger)));
-    }
-
-    fn after(&self, saved: u64) -> Vec<Id> {
-        self.0.send_if_modified(|it| {
-            it.retain(|(_, ledger)| *ledger > saved);
-            false
-        });
-        self.0.borrow().iter().map(|(id, _)| *id).collect()
-    }
-}
-
 impl Payouts {
     pub async fn run(self: Arc<Self>) -> Infallible {
-        let (mut postings, mut orders) = (self.books.postings(), self.unsaved.0.subscribe());
+        let (mut postings, mut orders) = (self.books.postings(), self.unsaved.additions());
         let mut runner = Runner {
             payouts: self,
             holder: Id(rand::random()),
