@@ -42,7 +42,7 @@ A leader listed only 128 KiB of a firm [early](early-listing.md). The rest waite
 It adds no message and no byte.
 
 **It lets a liar keep more from the voters,** who must then all fetch that from one leader. A leader's own penalty would let it try each leader in turn. So every voter that has had to ask for over 128 KiB of a firm cuts it back to that, for 16 to 1,024 ledgers.
-In the first row's network, a second lane of the busy firm then gave each coming leader 230 KB in secret. From the second to the fourth second of that, about 15 ledgers closed with the cut, and 9 without. The firm's own p99 was 1.2 and 1.4 s. That is one seed, and is no test in the suite. We did not look whether honest leaders were passed over.
+In the first row's network, a second lane of the busy firm then gave each coming leader 230 KB in secret. In each 2 s of that, the firm's own p99 was 1.14, 1.23 and 1.58 s with the cut, and 1.25, 1.42 and 1.87 s without. So the cut softens the attack, and does not end it, since the first penalty lasts only about 2 s. The old share was not attacked for comparison. That is one seed, and is no test in the suite. We did not look whether honest leaders were passed over.
 While it was calm, nodes cut the honest firm back 9 times in all, mostly while the load began.
 
 **The cost.** A minority whose links are thinner than a firm's steady flow now lags behind, where it used to slow that firm to its own pace. That begins above 7 Mbit/s, and ends at 44.
