@@ -14,4 +14,4 @@ The other way was a premise that the sender still has details, so that the write
 
 **What it costs.** After such a loss, a remittance from those two minutes loses an `originator` that its request gave, though that came after the erasure.
 
-**The test** is `tests/gateway/erasure_during_a_remittance.test.js`. Each fix has a part that failed before it. The payee's side keeps offers by another way, and was not tried.
+**The test** is `tests/gateway/erasure_during_a_remittance.test.js`. Each fix has a part that failed before it. The payee's side keeps offers by another way, and was not tried. Nor does the second fix cover an account of a firm's own core ledger.
