@@ -18,7 +18,13 @@ const GAP: Duration = Duration::from_millis(8);
 const BUSY_GAP: Duration = Duration::from_millis(16);
 
 /// Each in the queue has a caller that waits, which bounds it.
-pub struct Batcher<T, R>(mpsc::UnboundedSender<(T, oneshot::Sender<Reply<R>>)>);
+pub struct Batcher<T, R>(mpsc::UnboundedSender<Waiting<T, R>>);
+
+struct Waiting<T, R> {
+    item: T,
+    reply: oneshot::Sender<Reply<R>>,
+    came: Instant,
+}
 
 impl<T: Send + 'static, R: Send + 'static> Batcher<T, R> {
     /// `work` gives one result for each item. Its task ends when this is dropped.
@@ -44,7 +50,7 @@ impl<T: Send + 'static, R: Send + 'static> Batcher<T, R> {
     where
         F: Future<Output = database::Result<Vec<R>>> + Send + 'static,
     {
-        let (sender, mut queue) = mpsc::unbounded_channel::<(T, oneshot::Sender<Reply<R>>)>();
+        let (sender, mut queue) = mpsc::unbounded_channel::<Waiting<T, R>>();
         let places = Arc::new(Semaphore::new(at_once));
         tokio::spawn(async move {
             let (mut group, rounds) = (Vec::new(), Arc::new(Mutex::new(Rounds::new())));
@@ -52,12 +58,14 @@ impl<T: Send + 'static, R: Send + 'static> Batcher<T, R> {
                 && queue.recv_many(&mut group, MOST_AT_ONCE).await > 0
             {
                 let (began, gap) = (Instant::now(), if group.len() > 1 { BUSY_GAP } else { GAP });
-                let waiting = group.drain(..).filter(|(_, reply)| !reply.is_closed());
-                let (items, replies): (Vec<_>, Vec<_>) = waiting.unzip();
+                let came = group[0].came;
+                let waiting = group.drain(..).filter(|it| !it.reply.is_closed());
+                let (items, replies): (Vec<_>, Vec<_>) =
+                    waiting.map(|it| (it.item, it.reply)).unzip();
                 let (batch, replies, rounds) = (work(items), replies.into_iter(), rounds.clone());
                 tokio::spawn(async move {
                     let results = batch.await.map_err(ApiError::from);
-                    rounds.lock().note_end(began);
+                    rounds.lock().note_end(came);
                     drop(place);
                     match results {
                         Ok(results) => replies
@@ -74,7 +82,8 @@ impl<T: Send + 'static, R: Send + 'static> Batcher<T, R> {
 
     pub async fn ask(&self, item: T) -> Reply<R> {
         let (reply, answer) = oneshot::channel();
-        let _ = self.0.send((item, reply));
+        let came = Instant::now();
+        let _ = self.0.send(Waiting { item, reply, came });
         answer.await.expect("no batch panics")
     }
 }

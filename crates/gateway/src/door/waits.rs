@@ -20,6 +20,9 @@ const STANDING_MS: u64 = 300;
 const SILENCE_MS: u64 = 5_000;
 /// A disk that turns slow counts as an overload for this long.
 const QUICKEST_MEMORY_MS: u64 = 5_000;
+/// Group commit meets more load with longer rounds, and a request waits for two. Until those have grown by this much it is keeping
+/// up, and a refusal would cost a second to save a tenth of one.
+const GROWING_ROOM_MS: u64 = 400;
 
 #[derive(Clone, Copy)]
 pub(super) enum Queue {
@@ -96,7 +99,7 @@ pub fn note_wait(wait: Duration) {
     WRITER.lock().note(wait);
 }
 
-/// For a queue that the database serves in rounds. What even the quickest recent round took, as for a sync, no refusal could save.
+/// For a queue that the database serves in rounds. What even the quickest recent request took, as for a sync, no refusal could save.
 pub struct Rounds {
     watch: Watch,
     quickest: Least,
@@ -110,9 +113,11 @@ impl Rounds {
         }
     }
 
-    pub fn note_end(&mut self, began: Instant) {
-        let [now_ms, took_ms] = [self.watch.first, began].map(|it| millis(it.elapsed()));
+    /// `came` is when the round's first request did.
+    pub fn note_end(&mut self, came: Instant) {
+        let [now_ms, took_ms] = [self.watch.first, came].map(|it| millis(it.elapsed()));
         let least_ms = self.quickest.add(now_ms, took_ms, QUICKEST_MEMORY_MS);
-        self.watch.note(Duration::from_millis(took_ms - least_ms));
+        let excess_ms = (took_ms - least_ms).saturating_sub(GROWING_ROOM_MS);
+        self.watch.note(Duration::from_millis(excess_ms));
     }
 }
