@@ -1,11 +1,13 @@
 // North recalls remittances from east, which has twins. South is the desk.
 
 import assert from "node:assert/strict";
+import { appendFile } from "node:fs/promises";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { SCREENS, isFitForAll, launchBrowser, openOffice, rows } from "./browser.js";
 import { Firm } from "./firms.js";
+import { listenApart } from "./listener.js";
 import { frontOf, outcome, signerFor } from "./partner_firms.js";
 import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
 import { bytes, hex, randomHex, u32 } from "./rival.js";
@@ -279,6 +281,26 @@ export function testRecalls(openDatabase) {
     assert.deepEqual([(await read(sender, kept)).status, (await old.call("GET", "/v1/recalls")).recalls], ["unsent", []]);
     front.handle = (_, passOn) => passOn();
     await Promise.all([told(sender, "opened", kept), told(old, "opened", kept)]);
+  });
+
+  test("at a firm that is only a rail, the core is told the account, the pool is never locked, and the account returns the money", async () => {
+    const [rail, sender] = ["rail.east", "post.north"].map((name) => new Firm(site, network, name, sqliteFile(site, name)));
+    const port = site.ports(1);
+    await listenApart(site, port, ({ body }) => ({ status: 200, body: JSON.stringify({ answers: JSON.parse(body).data.map(({ payee }) => ({ account: payee, name: "Al Holder" })) }) }));
+    await rail.configure([sender]);
+    await appendFile(rail.config, `\n[core]\nurl = "http://127.0.0.1:${port}"\nsecret = "${rail.receiver.secret}"\npool = "pool"\n`);
+    rail.gateways[0].start();
+    await Promise.all([rail.ready(), sender.setUp([rail])]);
+    await Promise.all([rail.addCustomer("pool"), sender.addCustomer("ann", {}, { USD: "9" })]);
+    const { id } = await sender.settle("/v1/remittances", { from: "ann", firm: rail.name, to: "a-7", amount: "9", asset: "USD" });
+    const it = await told(rail, "opened", await sender.settle(`/v1/payments/${id}/recalls`, { reason: "AC03" }));
+    assert.deepEqual([it.customer, it.account], ["pool", "a-7"]);
+    assert.match((await act(rail, it, "lock")).message, /lock it there/);
+    assert.match((await act(rail, it, "return", { amount: "4" })).message, /needs deadline_ms/);
+    const back = await act(rail, it, "return", { amount: "4", deadline_ms: Date.now() + 300_000 });
+    assert.deepEqual([back.status, back.account], ["confirmed", "a-7"]);
+    assert.equal((await told(sender, "returned", it)).returned_amount, "4.00");
+    assert.deepEqual(await balance(rail, "pool"), { amount: 5, locked: 0, reviewed: 0 });
   });
 
   test("a flood stops at the quota, holds up no other partner, and goes on as cases end", async () => {
