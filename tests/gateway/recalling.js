@@ -179,14 +179,16 @@ export function testRecalls(openDatabase) {
       assert.equal((await ask(payment)).code, "already_refunded");
     });
 
-    test("erasing the sender deletes the note, also from the audit log", async () => {
+    test("erasing the sender deletes the note, also from the audit log, and a repeat puts none back", async () => {
       const payment = await pay("10");
-      const it = await recall(payment, { note: "Tricked by a nephew" });
+      const send = () => ask(payment, { note: "Tricked by a nephew" }, { key: payment.id });
+      const it = await send();
       const isLogged = async () => (await north.database.query("SELECT sequence FROM audit WHERE detail LIKE '%nephew%'")).length > 0;
       assert.deepEqual([(await read(north, it)).note, await isLogged()], ["Tricked by a nephew", true]);
       await north.settle(`/v1/customers/${payment.from}/erasure`, {});
       await eventually("the log is redacted", async () => !(await isLogged()));
-      assert.equal((await read(north, it)).note, undefined);
+      const again = await send();
+      assert.deepEqual([again.id, again.note, await isLogged()], [it.id, undefined, false]);
     });
 
     test("a third firm's notice gets NOOR, and learns nothing of the case", async () => {

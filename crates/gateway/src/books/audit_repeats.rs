@@ -56,6 +56,11 @@ async fn of_erased_customers(
         if let Some(known) = key.and_then(|it| parties.get_mut(&it)) {
             known.extend(payee_in(entry, firm));
         }
+        if let Some(key) = key
+            && let Some(sender) = recalled_for(entry)
+        {
+            parties.entry(*key).or_default().push(sender);
+        }
     }
     let (phones, ids) = (parties.values().flatten().cloned()).partition(|it| is_phone(it));
     let by_id: Vec<(String,)> =
@@ -101,6 +106,14 @@ async fn recorded_parties(session: &mut Session, keys: &[Id]) -> Result<Parties>
         }
     }
     Ok(parties)
+}
+
+/// A recall's key has no answer in the books, so this goes by whom its entry names.
+fn recalled_for(entry: &AuditEntry) -> Option<String> {
+    let path = entry.action.split('?').next()?;
+    path.ends_with("/recalls").then_some(())?;
+    let detail: Value = serde_json::from_str(&entry.detail).ok()?;
+    detail["customer"].as_str().map(String::from)
 }
 
 /// A refusal's record has no payee, and nor has the review of a remittance. So this goes by the body, unless that names another firm.
