@@ -47,8 +47,9 @@ An open review does not put the refusal off. It stays in the queue, and allowing
 
 - A lapsed transfer went on counting toward its payer's limit, as it does for customers. With deadlines, lapses are common, and a silent partner used up the limit. An account now gets that back.
 - A refund names no account, so an erasure missed its `originator` in the audit log. The entry now says whose it is.
+- A reader of the code found that an order to an account of the same firm kept its number and name in the audit log. An erasure now begins with the numbers in `inquiries`.
 
 ## What is left
 
-- Only the core knows an account's number. A partner's question that the core refused names no account, so its number stays in the audit log after that account's erasure.
+- An erasure knows only the numbers for which the core has named the account. One that the core only ever refused stays in the audit log. One that has passed to another account is erased from that one's audit entries too.
 - No list can be searched by account. The statement has it in every line.

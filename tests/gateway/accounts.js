@@ -23,7 +23,7 @@ const originatorOf = ({ ivms101 }) => ivms101.originator.originatorPerson[0];
 
 /** It has every account whose id is asked for, and one by its number. */
 function answerOf({ payee }) {
-  return payee === "+12025550177" ? { account: "gone", name: "Gail Gone" } : { account: payee, name: `Holder of ${payee}` };
+  return ["+12025550177", "gone"].includes(payee) ? { account: "gone", name: "Gail Gone" } : { account: payee, name: `Holder of ${payee}` };
 }
 
 export function testAccounts(startDatabase) {
@@ -226,12 +226,14 @@ export function testAccounts(startDatabase) {
       abroad("gone", "eve", "1", { originator: sender("Gail Gone"), details: { purpose: "her rent" } }),
       abroad("stays", "eve", "1", { originator: sender("Stan Stays") }),
       of("gone", "kim", "1", { firm: "north", originator: sender("Gail Gone") }),
+      of("lee", "+12025550177", "1", { firm: "north", beneficiary: person("Gail Gone") }),
+      of("lee", "gone", "1", { firm: "north", beneficiary: person("Gail Gone") }),
     ];
     const sent = await Promise.all(orders.map((order, place) => remit(order, { key: `erased ${place}` })));
     sent.push(await east.settle("/v1/remittances", { from: "eve", firm: "north", to: "+12025550177", amount: "1", asset: "USD" }));
-    const { reference } = await north.receiver.expect("remittance.received", ({ account }) => account === "gone");
+    const { reference } = await north.receiver.expect("remittance.received", ({ account, firm }) => account === "gone" && firm === "east");
     sent.push(await north.settle(`/v1/remittances/${reference}/refund`, { deadline_ms: inMs(300_000), originator: sender("Gail Gone") }));
-    assert.deepEqual(sent.map(outcome), Array(5).fill("confirmed"));
+    assert.deepEqual(sent.map(outcome), Array(7).fill("confirmed"));
     const order = (from_account) => north.settle("/v1/payouts", { from: "pool", from_account, asset: "USD", needs_approval: true, rows: [{ to: "bob", amount: "1" }] });
     const payouts = [await order("gone"), await order("stays")];
     const restore = await SETBACKS["a backup"](north);
@@ -250,7 +252,7 @@ export function testAccounts(startDatabase) {
     await restore();
     await north.ready();
     await eventually("the restored books have erased it again", () => check().then(() => true));
-    assert.deepEqual([(await amountsOf("gone")).length, (await north.call("GET", "/v1/audit/check")).problems], [4, []]);
+    assert.deepEqual([(await amountsOf("gone")).length, (await north.call("GET", "/v1/audit/check")).problems], [6, []]);
   });
 
   test("the books reconcile, and every webhook was the same each time", async () => {

@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use serde_json::json;
 use tokio::time::sleep;
-use trellis_books::Text;
 use trellis_books::records::Review;
+use trellis_books::{Party, Text};
 use trellis_ledger::Hash;
 
 pub use self::deleting::{erase, note_earlier_erasures};
@@ -150,6 +150,9 @@ impl Books {
         let mut session = self.database.transaction().await?.without_haste().await?;
         erasure_rows::lock(&mut session).await?;
         let mut unfinished: Vec<Unfinished> = session.query(all, vec![]).await?;
+        for it in unfinished.iter_mut().filter(|it| it.done_entry == 0) {
+            it.add_numbers_of_account(&mut session).await?;
+        }
         self.redact_page(&mut session, &mut unfinished).await?;
         for it in &unfinished {
             it.save(&mut session).await?;
@@ -216,6 +219,19 @@ impl Books {
 }
 
 impl Unfinished {
+    /// Only the core has an account's number. The books have those for which it has named the account.
+    async fn add_numbers_of_account(&mut self, session: &mut Session) -> Result<()> {
+        if Party::split_key(&self.customer).1.is_none() {
+            return Ok(());
+        }
+        let sql = "SELECT DISTINCT payee FROM inquiries WHERE customer = $1 AND payee LIKE '+%'";
+        let params = vec![self.customer.as_str().into()];
+        for (number,) in session.query::<(String,)>(sql, params).await? {
+            self.phones += &format!(" {number}");
+        }
+        Ok(())
+    }
+
     async fn save(&self, session: &mut Session) -> Result<()> {
         let mut params = vec![self.customer.as_str().into(), self.ledger.into()];
         if self.done_entry < self.last_entry {

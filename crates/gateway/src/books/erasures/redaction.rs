@@ -250,7 +250,8 @@ impl Subject {
         if let Some(account) = self.account() {
             let names = |field: &str, id: &str| fields.get(field).is_some_and(|it| it == id);
             is_about |= ACCOUNTS.iter().any(|it| names(it, account));
-            // Only the core knows an account's number, so this entry is all that ties the two.
+            is_about |= names("firm", &self.firm) && names("to", account);
+            // The table of inquiries may have lost the number.
             if names("customer", &self.id)
                 && let Some(number) = fields.get_mut("payee")
                 && number.as_str().is_some_and(is_phone)
