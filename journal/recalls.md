@@ -31,6 +31,10 @@ A plain order reads no new row, and its record has the same bytes. A refund read
 [`recalling.js`](../tests/gateway/recalling.js) runs on both databases: a partial lock and a return with both customers blocked, locks that race payments, returns that race a refund, a withdrawal and the expiry, a dead desk,
 restores of both firms, a third firm's notice, and 1,005 cases against the quota. [The books' tests](../crates/books/tests/books/recalls_lock_and_return_once.rs) fix the orders of appends that processes reach only by chance.
 
+Each of the books' six tests failed in a build from which six rules were taken out, one for each. Beside the program of `c65f484a`, tried once by a script that was not kept, a case stayed `unsent`, remittances went on, and a plain refund ended it as `returned`.
+
+**What failed.** A reviewer found that sending a recall again put an erased sender's note back in the audit log. Repeats were found by their keys' answers, and a recall's key has none. Such an entry now goes by the customer that it names.
+
 ## Left out
 
 - **Locking by itself** on a report of fraud. A back end can call `lock` when it gets `recall.opened`.

@@ -155,7 +155,7 @@ impl Recalls {
     fn check(&self, sent: &Sent, amount: u64) -> Reply<()> {
         let declined = |why: &str| Err(ErrorCode::Declined.because(why));
         if self.policy.records_version() < RecordsVersion::Two {
-            declined("recalls need version 2 of the records; see docs/gateway/upgrade.md")
+            declined("recalls need version 2 of the records; see docs/operating/upgrades.md")
         } else if sent.unrefunded == 0 {
             Err(Reason::AlreadyRefunded.into())
         } else if amount > sent.unrefunded {
