@@ -12,6 +12,7 @@ So a firm with no `[core]` gains no read and no row, and a partner needs nothing
 Instead the count in memory is consulted and nothing is used up. Only if that says no is the database asked, which also lets through a payee that the partner has named before.
 
 **A no counts as a wrong number,** since it names no account. Letting it name one would have been fairer to partners whose payees are often over their limits, at the price of a third kind of answer.
+An account's erasure therefore leaves the number in the record of such a question, as it leaves any wrong number.
 
 **A false token must not hear a reason.** An offer with a token skips the allowance, because its look-up was counted. With a false token and a huge amount, AM02 against `payee_changed` would have listed the firm's numbers for nothing.
 So after a no, and only then, the gateway looks the number up and checks the token. Checking first would have doubled the calls of every good offer.
@@ -37,7 +38,7 @@ The cursor also has its last entry's close time and payment. If the books lack t
 
 Lines have no personal details. That spares a read for each, and no restore or erasure changes one. The core has had the sender's name in the offer.
 
-**camt.053 is not done.** The pool's own `statement.xml` works as any customer's, but names no account, and ends at 50,000 entries.
+**camt.053 is the pool's own `statement.xml`,** which now names accounts and references. It is not paged, and ends at 50,000 entries, so it serves only a small firm.
 
 ## The example core
 
@@ -45,3 +46,16 @@ It posts only from the statement, and takes a webhook as a hint to read it. Post
 That gave one rule which the design lacked: an order whose deadline `through_ms` has passed, and that has no line, is unpaid. So even a `bad_request`, which decides no key, ties up no reserve for good.
 
 It is Python with no packages, to be read and copied. The devnet therefore runs it only with `--rail`. A core that was always configured and often missing would have turned the devnet's wrong numbers into `partner_unavailable`.
+
+## What it costs
+
+`workloads/scheme.toml` against `scheme-rail.toml`, in which the firm with 45% of the orders is only a rail. One run each, at a tenth of the rate (2,000 a second) with 40,000 customers, on ten cores of a crowded machine.
+The lab's core answers at once, from the same machine, and reads the statement ten times a second.
+
+| At the peak | Ordinary | Only a rail |
+| --- | --- | --- |
+| That firm's gateway, and its database, in µs for each of its own orders | 1,050 and 1,073 | 1,031 and 993 |
+| p99 of remittances | 1.20 s | 1.19 s |
+| The same for the worst firm, whose bound is 1.3 s | 1.34 s | 1.33 s |
+
+So the two do not differ by more than the noise, and both missed that bound. Neither run broke a promise. The design's 5,000 offers a second were not tried here.

@@ -134,6 +134,9 @@ export function testCoreLedger(openDatabase) {
     assert.equal(outcome(await north.settle(`/v1/remittances/${arrived.reference}/refund`, {})), "confirmed");
     await holds(id, "10");
     assert.equal((await statement()).lines.at(-1).refund_of, debit.payment);
+    const xml = await east.call("GET", "/v1/customers/pool/statement.xml?asset=USD&first_day=2000-01-01&last_day=2099-01-01");
+    const named = [...xml.matchAll(/<EndToEndId>(\w+)<.*?<(\w+)Acct>.*?<Nm>(.*?)</g)].map((it) => it.slice(1));
+    assert.deepEqual(named.slice(0, 2), [[credit.reference, "Cdtr", id], [debit.reference, "Dbtr", id]]);
   });
 
   test("each of many offers is credited once, in calls that they share, and the statement is the same in pages of any size", async () => {
@@ -159,6 +162,7 @@ export function testCoreLedger(openDatabase) {
     const send = async () => (await north.send("POST", "/v1/remittances", order(phone, "3"), { key: "late" })).body;
     const late = await eventually("the offer has reached the core", () => send().then((it) => it.reason && it));
     assert.deepEqual([late.code, late.reason, late.retry, late.unpaid], ["partner_unavailable", "AB05", true, false]);
+    assert.match(await east.call("GET", "/metrics"), /core_unanswered_total [1-9]/);
     const settleByMs = Math.max(...questionsAbout(phone).map((it) => it.offer.settle_by_ms));
     const { lines } = await eventually("no offer can be paid any more", () => statement().then((it) => it.through_ms > settleByMs && it));
     assert.deepEqual(lines.filter((it) => it.account === id), []);

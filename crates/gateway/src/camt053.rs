@@ -87,7 +87,7 @@ impl Writer<'_> {
         let customer = &self.statement.customer;
         html! {
             Acct {
-                Id { Othr { Id { @if customer.id.len() <= 34 { (customer.id) } @else { (digest(&customer.id)) } } } }
+                (account_id(&customer.id))
                 Ccy { (self.currency()) }
                 Nm { (self.statement.period.asset) }
                 Ownr { Nm { (fitted(customer.name.as_ref().unwrap_or(&customer.id))) } }
@@ -140,6 +140,14 @@ impl Writer<'_> {
                 .chain(&long_name)
                 .flat_map(|text| pieces(text)),
         );
+        // A core finds its account by the first, and matches a remittance with the other firm's statement by the second.
+        let account = (entry.account.as_ref()).map(|id| html! { (account_id(id)) Nm { (id) } });
+        let end_to_end =
+            Some(&entry.reference).filter(|_| account.is_some() && entry.firm.is_some());
+        let payment = entry
+            .payment
+            .as_ref()
+            .map(|id| id.trim_start_matches("pay_"));
         // Both sides of a transfer have one cursor, and an importer drops an entry whose reference it has seen.
         let unique = digest(&format!(
             "{} {} {} {}",
@@ -163,8 +171,19 @@ impl Writer<'_> {
                 }
                 NtryDtls { TxDtls {
                     // Importers label a line with `AddtlTxInf` if it has one. An id has room for 35 characters.
-                    @if let Some(payment) = &entry.payment { Refs { TxId { (payment.trim_start_matches("pay_")) } } }
-                    @if let Some(party) = party { RltdPties { @if is_credit { Dbtr { (party) } } @else { Cdtr { (party) } } } }
+                    @if end_to_end.is_some() || payment.is_some() { Refs {
+                        @if let Some(reference) = end_to_end { EndToEndId { (reference) } }
+                        @if let Some(payment) = payment { TxId { (payment) } }
+                    } }
+                    @if party.is_some() || account.is_some() { RltdPties {
+                        @if is_credit {
+                            @if let Some(party) = party { Dbtr { (party) } }
+                            @if let Some(account) = account { CdtrAcct { (account) } }
+                        } @else {
+                            @if let Some(account) = account { DbtrAcct { (account) } }
+                            @if let Some(party) = party { Cdtr { (party) } }
+                        }
+                    } }
                     @if let Some(agent) = agent { RltdAgts { @if is_credit { DbtrAgt { (agent) } } @else { CdtrAgt { (agent) } } } }
                     @if !notes.is_empty() { RmtInf { @for note in notes { Ustrd { (note) } } } }
                 } }
@@ -189,6 +208,10 @@ impl Writer<'_> {
             CdtDbtInd { @if units < 0 { "DBIT" } @else { "CRDT" } }
         })
     }
+}
+
+fn account_id(id: &str) -> Markup {
+    html! { Id { Othr { Id { @if id.len() <= 34 { (id) } @else { (digest(id)) } } } } }
 }
 
 /// The text in as many elements as it needs, with U+FFFD for each character that XML cannot hold.

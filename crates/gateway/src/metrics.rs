@@ -51,6 +51,7 @@ pub struct Metrics {
     pub follower_failures: Counter,
     pub webhooks_taken: Counter,
     pub webhooks_failed: Counter,
+    pub core_unanswered: Counter,
     pub ready: Gauge,
     pub reload_failed: Gauge,
     /// By certificate.
@@ -144,6 +145,12 @@ impl Metrics {
                 all,
                 "webhooks_failed",
                 "Deliveries that did not",
+                Counter::default(),
+            ),
+            core_unanswered: add(
+                all,
+                "core_unanswered",
+                "Questions that the core did not answer in time, or not as it should",
                 Counter::default(),
             ),
             ready: add(all, "ready", "Whether /ready says so", Gauge::default()),

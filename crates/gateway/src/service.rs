@@ -275,7 +275,8 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<Certificat
         let roots = read_roots(config)?;
         let partners = Partners::new(&identity, roots.as_deref(), contacts, books, policy.clone());
         let partners = Arc::new(partners?);
-        let core = (config.core.as_ref()).map(|it| CoreLedger::new(it, http));
+        let core = (config.core.as_ref())
+            .map(|it| CoreLedger::new(it, http, metrics.core_unanswered.clone()));
         let payees = Payees::new(books, part, webhooks, core.transpose()?, partners.clone());
         let payees = Arc::new(payees);
         let desk = Arc::new(Desk::new(part, books.clone(), orders.clone())?);

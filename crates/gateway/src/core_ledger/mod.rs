@@ -6,6 +6,8 @@ mod calls;
 
 use std::time::Duration;
 
+use prometheus_client::metrics::counter::Counter;
+
 use self::calls::Calls;
 use crate::SetupError;
 use crate::config;
@@ -21,13 +23,19 @@ pub const SETTLING_TIME: Duration = Duration::from_secs(6);
 pub struct CoreLedger {
     pub pool: String,
     calls: Calls,
+    unanswered: Counter,
 }
 
 impl CoreLedger {
-    pub fn new(config: &config::Core, http: reqwest::Client) -> Result<CoreLedger, SetupError> {
+    pub fn new(
+        config: &config::Core,
+        http: reqwest::Client,
+        unanswered: Counter,
+    ) -> Result<CoreLedger, SetupError> {
         Ok(CoreLedger {
             pool: config.pool.clone(),
             calls: Calls::start(config, http)?,
+            unanswered,
         })
     }
 
@@ -43,7 +51,10 @@ impl CoreLedger {
             offer,
         };
         match self.calls.ask(&question).await {
-            None | Some(Err(IsoReason::AB05)) => Err(refusal(IsoReason::AB05)),
+            None | Some(Err(IsoReason::AB05)) => {
+                self.unanswered.inc();
+                Err(refusal(IsoReason::AB05))
+            }
             Some(verdict) => Ok(verdict),
         }
     }
