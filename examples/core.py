@@ -44,6 +44,7 @@ CREATE TABLE IF NOT EXISTS balances (account TEXT, asset TEXT, amount TEXT NOT N
 CREATE TABLE IF NOT EXISTS orders (key TEXT PRIMARY KEY, account TEXT, asset TEXT, amount TEXT, path TEXT, body TEXT, deadline_ms INTEGER, state TEXT, why TEXT);
 CREATE INDEX IF NOT EXISTS open_orders ON orders (account) WHERE state IN ('sending', 'sent');
 CREATE TABLE IF NOT EXISTS postings (line TEXT PRIMARY KEY, account TEXT, asset TEXT, amount TEXT, reference TEXT);
+CREATE INDEX IF NOT EXISTS postings_by_reference ON postings (reference);
 CREATE TABLE IF NOT EXISTS progress (id INTEGER PRIMARY KEY CHECK (id = 0), cursor TEXT, through_ms INTEGER, paused_until_ms INTEGER);
 INSERT OR IGNORE INTO progress VALUES (0, NULL, 0, 0);
 """
@@ -197,10 +198,12 @@ class Core:
         if "order" in line:
             # After a restore the order may be unknown. Its line is debited all the same, and its key is known again.
             key = line["order"]["idempotency_key"]
-            account = SUSPENSE if key.startswith("return.") else account
+            if key.startswith("return."):
+                credit = "SELECT account FROM postings WHERE reference = ? AND amount NOT LIKE '-%'"
+                [account] = self.db.execute(credit, [key.removeprefix("return.")]).fetchone()
             paid = "INSERT INTO orders (key, account, asset, amount, state) VALUES (?, ?, ?, ?, 'paid') ON CONFLICT (key) DO UPDATE SET state = 'paid', why = NULL"
             self.db.execute(paid, [key, account, asset, f"{-amount:f}"])
-        elif line["account"] and not self.db.execute("SELECT 1 FROM accounts WHERE id = ? AND NOT closed", [account]).fetchone():
+        elif line["account"] and not self.can_credit(line):
             account = SUSPENSE
             if line["kind"] == "remittance_received":
                 # If this ends unpaid, the money stays in suspense for a person to look at.
@@ -208,6 +211,12 @@ class Core:
                 self.store_order(f"return.{line['reference']}", SUSPENSE, asset, line["amount"], path, {"reason": "AC04"})
         self.db.execute("INSERT INTO postings VALUES (?, ?, ?, ?, ?)", [line["id"], account, asset, line["amount"], line["reference"]])
         self.db.execute("INSERT OR REPLACE INTO balances VALUES (?, ?, ?)", [account, asset, f"{self.balance(account, asset) + amount:f}"])
+
+    def can_credit(self, line):
+        """A restored core cannot know what it did with a line from before the restore. The account may have been open, and have spent
+        the money. So it credits the account and returns nothing, and any return that it did make debits that account."""
+        is_replayed = self.db.execute("SELECT ? < paused_until_ms FROM progress", [line["close_time_ms"]]).fetchone()[0]
+        return is_replayed or self.db.execute("SELECT 1 FROM accounts WHERE id = ? AND NOT closed", [line["account"]]).fetchone()
 
     def check_mirror(self, pool):
         """A core with many accounts keeps this sum in a row of its own."""

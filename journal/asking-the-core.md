@@ -45,6 +45,9 @@ Lines have no personal details. That spares a read for each, and no restore or e
 It posts only from the statement, and takes a webhook as a hint to read it. Posting from answers and webhooks too would have needed three ways to tell a copy.
 That gave one rule which the design lacked: an order whose deadline `through_ms` has passed, and that has no line, is unpaid. So even a `bad_request`, which decides no key, ties up no reserve for good.
 
+**The first version lost money after its own restore,** as a reader showed, and the design's rules did too. Replaying the credit of an account that was opened after the backup, it found no such account and refunded money that the account had spent.
+The sum of the accounts still matched the pool. A replayed line now goes to its own account whatever that looks like, and a return is debited where its credit went.
+
 It is Python with no packages, to be read and copied. The devnet therefore runs it only with `--rail`. A core that was always configured and often missing would have turned the devnet's wrong numbers into `partner_unavailable`.
 
 ## What it costs

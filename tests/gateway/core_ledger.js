@@ -89,6 +89,16 @@ export function testCoreLedger(openDatabase) {
     return account;
   }
 
+  /** The account closes between the core's yes and the payment. Returns once the sender has the money back. */
+  async function payWhileClosing(account, amount) {
+    const put = (closed) => callCore("PUT", `/accounts/${account.id}`, { ...account, closed });
+    front = async (_, answers) => (await put(true), answers);
+    // On a slow disk the yes can be late, and the account is then opened for another try.
+    const paid = await eventually("a yes is in time", () => put(false).then(() => pay(account.phone, amount)).then((it) => it.status === "confirmed" && it));
+    front = asUsual;
+    await north.receiver.expect("refund.received", (it) => it.refund_of === paid.id);
+  }
+
   /** All its lines after the cursor `next`, with the rest of its last page. */
   async function statement({ limit = 1000, next } = {}) {
     for (const lines = []; ; ) {
@@ -222,14 +232,7 @@ export function testCoreLedger(openDatabase) {
   test("money for an account that closes after its yes goes to suspense, and then back", async () => {
     const account = await openAccount();
     const before = await north.balances("ann");
-    front = async (_, answers) => (await callCore("PUT", `/accounts/${account.id}`, { ...account, closed: true }), answers);
-    // On a slow disk the yes can be late, and the account is then opened for another try.
-    const paid = await eventually("a yes is in time", async () => {
-      await callCore("PUT", `/accounts/${account.id}`, account);
-      const reply = await pay(account.phone, "7");
-      return reply.status === "confirmed" && reply;
-    });
-    await north.receiver.expect("refund.received", (it) => it.refund_of === paid.id);
+    await payWhileClosing(account, "7");
     assert.deepEqual(await north.balances("ann"), before);
     const [credit, refund] = await eventually("the refund has its line", () => statement().then(({ lines }) => lines.at(-1).kind === "refund_sent" && lines.slice(-2)));
     assert.deepEqual([credit, refund].map((it) => [it.account, it.amount]), [[account.id, "7.00"], [account.id, "-7.00"]]);
@@ -253,10 +256,13 @@ export function testCoreLedger(openDatabase) {
 
   test("an account's payout pays other firms' customers and the core's own accounts, and its lines name it", async () => {
     const [payer, payee] = [await openAccount("9"), await openAccount()];
-    const rows = [{ firm: "north", to: "bob", amount: "1" }, { firm: "east", to: payee.phone, amount: "2" }];
+    await east.addCustomer("plain", { phone: "+255711111111" });
+    const rows = [{ firm: "north", to: "bob", amount: "1" }, { firm: "east", to: payee.phone, amount: "2" }, { firm: "east", to: "+255711111111", amount: "3" }];
     const { id } = await east.settle("/v1/payouts", { from: "pool", from_account: payer.id, asset: "USD", rows });
-    await Promise.all([holds(payer.id, "6"), holds(payee.id, "2")]);
-    assert.deepEqual((await statement()).lines.filter((it) => it.order?.payout === id).map((it) => it.account), [payer.id, payer.id]);
+    await Promise.all([holds(payer.id, "3"), holds(payee.id, "2")]);
+    assert.deepEqual((await statement()).lines.filter((it) => it.order?.payout === id).map((it) => it.account), [payer.id, payer.id, payer.id]);
+    const shown = await east.call("GET", `/v1/payouts/${id}/rows`);
+    assert.deepEqual(shown.rows.map((it) => it.item.to), ["bob", payee.phone, "plain"], "a customer's row is tied to its id");
   });
 
   test("a reserve outlasts its deadline while the gateway is down, and is released once the ledger has passed that", async () => {
@@ -326,12 +332,13 @@ export function testCoreLedger(openDatabase) {
     await eventually("bob has what was sent", async () => cents((await north.balances("bob")).USD) === expected.get("bob"));
   });
 
-  test("a core that is restored spends nothing until it has posted the orders that it has forgotten", async () => {
-    const { id } = await openAccount("8");
+  test("a core that is restored spends nothing until it has posted what it has forgotten, and returns nothing twice", async () => {
+    const [{ id }, closing] = [await openAccount("8"), await openAccount()];
     const sqlite = (command) => run("sqlite3", ["-cmd", ".timeout 30000", coreFile, command]);
     await sqlite(`.backup '${coreFile}.backup'`);
-    await spend("forgotten", id, "6");
-    await holds(id, "2");
+    const opened = await openAccount("3");
+    await Promise.all([spend("forgotten", id, "6"), spend("by-a-new-account", opened.id, "3"), payWhileClosing(closing, "1")]);
+    await Promise.all([holds(id, "2"), holds(opened.id, "0")]);
     await Promise.all([core.kill(), east.gateways[0].kill()]);
     await sqlite(`.restore '${coreFile}.backup'`);
     await startCore("--restored", "--deadline-ms", 500);
@@ -340,5 +347,7 @@ export function testCoreLedger(openDatabase) {
     await eventually("it has caught up", async () => /no open account has that much/.test((await spend("again", id, "6")).error));
     assert.equal((await spend("forgotten", id, "6")).state, "paid");
     await booksAgree();
+    const balances = await Promise.all([id, opened.id, closing.id, "_suspense"].map(balanceOf));
+    assert.deepEqual(balances.map((it) => cents(it.amount)), [200, 0, 0, 0]);
   });
 }

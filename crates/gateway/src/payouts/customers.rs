@@ -23,11 +23,29 @@ impl Payouts {
         for (part, text) in (0..).zip(&mut file.parts) {
             let mut items: Vec<PayoutItem> =
                 serde_json::from_str(text).expect("it was written from such rows");
+            self.tell_customers_from_accounts(&mut items).await?;
             let rows = (part * PART_ROWS + 1..).zip(&mut items);
             let own = Vec::from_iter(rows.filter(|(_, it)| it.firm.is_none()));
             if !own.is_empty() {
                 self.tie(own, checks_names, &mut note).await?;
                 *text = File::part_of(&items);
+            }
+        }
+        Ok(())
+    }
+
+    /// In an account's payout, a row that names this firm is for the core to answer, unless its payee is a customer.
+    async fn tell_customers_from_accounts(&self, items: &mut [PayoutItem]) -> Reply<()> {
+        let names_us = |it: &&mut PayoutItem| it.firm.as_deref() == Some(self.books.firm());
+        let items = Vec::from_iter(items.iter_mut().filter(names_us));
+        if items.is_empty() {
+            return Ok(());
+        }
+        let payees = items.iter().map(|it| id_or_phone(&it.to));
+        let found = self.find_customers(payees.collect::<Reply<_>>()?).await?;
+        for (item, found) in items.into_iter().zip(found) {
+            if !found.is_err_and(|it| it.code == ErrorCode::UnknownCustomer) {
+                item.firm = None;
             }
         }
         Ok(())
