@@ -287,6 +287,8 @@ export function testCoreLedger(openDatabase) {
       const before = await eventually("it has the line", () => statement().then((it) => it.lines.at(-1).account === account.id && it));
       await goBack();
       await east.ready();
+      // While a customer's number is lost, any number may be that one, and the core is not asked.
+      await eventually("the customer is put again", () => east.addCustomer("plain", { phone: "+255711111111", name: null }));
       await pay(account.phone, "2");
       const { lines } = await eventually("it has the next", () => statement(before).then((it) => it.lines.at(-1)?.amount === "2.00" && it));
       assert.deepEqual((await statement()).lines, [...before.lines, ...lines]);
