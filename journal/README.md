@@ -198,6 +198,7 @@ Records that decide nothing have folders and indexes of their own: [bugs](bugs/R
 | [accounts-second-implementation](accounts-second-implementation.md) | Replay accounts in Go and verify them in the SDK, from the text alone |
 | [gateways-in-the-lab](gateways-in-the-lab.md) | The lab runs real gateways and databases, and checks each answer against a replay of the accounts |
 | [pinning-posting](pinning-posting.md) | Store logs as 0.2.0 wrote them, and pin what posting makes of them |
+| [release-0.3.0](release-0.3.0.md) | Follow the upgrade from `c65f484a` under load. A start that will migrate first holds its twin at the door |
 | [showing-only-the-present](showing-only-the-present.md) | A node answers only from a chain that it has shown to be the present one |
 | [what-the-mends-cost](what-the-mends-cost.md) | Keep the checks on a payment's path, which take the p99 within a firm from 1.1 to 2.1 s |
 | [full-links-on-one-machine](full-links-on-one-machine.md) | Cap links in the lab. The collapse shows on one machine, and the way out fills first |

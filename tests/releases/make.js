@@ -5,11 +5,11 @@
 // Give a new release its ports in world.js first. A saved release is never made again, since it stands for what users have.
 
 import assert from "node:assert/strict";
-import { mkdir, readFile, readdir, rm, writeFile } from "node:fs/promises";
+import { mkdir, readFile, readdir, rename, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 
 import { clearOfMidnight, eventually, trellis } from "../gateway/processes.js";
-import { ask, nodeFolder, openFirms, openNetwork, openSite, pack } from "./world.js";
+import { CHECKPOINT, ask, nodeFolder, openFirms, openNetwork, openSite, pack } from "./world.js";
 
 const CUSTOMERS = ["ann", "bob", "cal", "dee", "eve", "fay", "gus"];
 const REVIEWS = ["held", "allowed", "refused"].map((state) => `/v1/reviews?state=${state}`);
@@ -141,6 +141,36 @@ async function reviewBlockAndFreeze(firm) {
   await pay("while-frozen", { from: "fay", to: "ann", amount: "1", asset: "KES" }, "frozen");
 }
 
+/** Both cases end, since an open one would expire. */
+async function recallTwice(firm, partner) {
+  const sent = await order(firm, "to-recall", "/v1/remittances", { ...usd("ann", "dee", "3"), firm: partner.name }, "confirmed");
+  await partner.receiver.expect("review.allowed", ({ proposal }) => proposal.customer === "dee" && proposal.amount === "3.00");
+  for (const [action, body, event] of [["refuse", { code: "NOAS" }, "recall.refused"], ["return", { amount: "2" }, "recall.returned"]]) {
+    const { id } = await firm.settle(`/v1/payments/${sent.id}/recalls`, { reason: "FRAD", note: "Report 4471" });
+    await partner.receiver.expect("recall.opened", (it) => it.id === id);
+    for (const step of ["lock", "extend"]) await partner.settle(`/v1/recalls/${id}/${step}`, {});
+    await partner.settle(`/v1/recalls/${id}/${action}`, body);
+    for (const { name, receiver } of [firm, partner]) {
+      await receiver.expect(event, (it) => it.id === id);
+      questions.push({ firm: name, path: `/v1/recalls/${id}` });
+    }
+  }
+}
+
+/** The account's core is never asked, since it only pays. */
+async function payFromAnAccount(firm, partner) {
+  await firm.addCustomer("pool", {}, { USD: "20" });
+  const body = { ...usd("pool", "dee", "1.50"), from_account: "a1", firm: partner.name, originator: PERSON };
+  await order(firm, "from-an-account", "/v1/remittances", { ...body, deadline_ms: Date.now() + 60_000 }, "confirmed");
+  await order(firm, "too-late", "/v1/remittances", { ...body, deadline_ms: Date.now() - 60_000 }, "too_late");
+  questions.push({ firm: firm.name, path: "/v1/customers/pool/history" });
+}
+
+async function writeCheckpoint(firm) {
+  const file = await trellis("gateway", "checkpoint", firm.config, firm.dir);
+  await rename(file.trim(), join(firm.dir, CHECKPOINT));
+}
+
 async function payAndErase(firm) {
   await firm.addCustomer("hal", { name: "Hal Erased", phone: "+15559990000" });
   await order(firm, "to-the-erased", "/v1/payments", usd("ann", "+15559990000", "1"), "confirmed");
@@ -170,6 +200,16 @@ function noteReads(firm, day) {
 
 async function openGateways() {
   for (const firm of Object.values(firms)) {
+    firm.options = { ...firm.options };
+    if (firm !== south) firm.options.remittances += `
+urls = ["${firm.gateways[0].partnerUrl}"]
+allow_private_urls = true
+terms = { USD = { per_day = "10000" }, KES = {} }
+
+[core]
+url = "${firm.gateways[0].url}/no-core"
+secret = "${firm.receiver.secret}"
+pool = "pool"`;
     await firm.configure(Object.values(firms));
     const [certificate, admin] = [join(firm.dir, "certificate.json"), join(network.dir, `admin/${firm.name}.key`)];
     await rm(certificate);
@@ -185,7 +225,7 @@ async function openGateways() {
 await keepSnapshotsAndAnArchive();
 const payment = await useWallets();
 await openGateways();
-for (const step of [openCustomers, payAndBeRefused, sellPayOutAndOrderFunds, reviewBlockAndFreeze, payAndErase, changeSeedAndLeaveWebhooks]) {
+for (const step of [openCustomers, payAndBeRefused, sellPayOutAndOrderFunds, reviewBlockAndFreeze, payAndErase, recallTwice, payFromAnAccount, writeCheckpoint, changeSeedAndLeaveWebhooks]) {
   for (const [firm, partner] of [[north, east], [east, north]]) await step(firm, partner);
 }
 const day = new Date().toISOString().slice(0, 10);

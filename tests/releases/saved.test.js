@@ -7,7 +7,7 @@ import { after, before, describe, test } from "node:test";
 
 import { eventually, trellis } from "../gateway/processes.js";
 import { assertAnswersOf, awaitUndelivered, moveToAccounts, openSavedFirms, prepareUpgrade, rebuild, start, unpack, upgrade } from "./upgrading.js";
-import { BEFORE_ACCOUNTS, RELEASES, ask, nodeFolder, openNetwork, openSite } from "./world.js";
+import { BEFORE_ACCOUNTS, BEFORE_CHECKPOINTS, CHECKPOINT, RELEASES, ask, nodeFolder, openNetwork, openSite } from "./world.js";
 
 for (const release of RELEASES) {
   describe(`what ${release} stored`, () => {
@@ -65,8 +65,15 @@ for (const release of RELEASES) {
 
     test("every idempotency key gets its old answer", () => assertSameAnswers(({ key }) => key));
 
-    test("after a rebuild too, and everything reads the same", async () => {
-      await Promise.all(Object.values(firms).map(rebuild));
+    if (!BEFORE_CHECKPOINTS.includes(release)) {
+      test("also after a rebuild from that release's checkpoints", async () => {
+        await Promise.all([firms.north, firms.east].map((firm) => rebuild(firm, "--from", join(firm.dir, CHECKPOINT))));
+        await assertSameAnswers(({ firm }) => firm);
+      });
+    }
+
+    test("also after a rebuild from the account's opening, and everything reads the same", async () => {
+      await Promise.all(Object.values(firms).map((firm) => rebuild(firm)));
       await assertSameAnswers(({ firm }) => firm);
     });
 

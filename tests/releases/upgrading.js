@@ -74,9 +74,9 @@ export async function start(firm) {
 }
 
 /** It must find that nothing is lost. */
-export async function rebuild(firm) {
+export async function rebuild(firm, ...options) {
   await firm.gateways[0].kill();
-  assert.equal(await trellis("gateway", "rebuild", firm.config), "");
+  assert.equal(await trellis("gateway", "rebuild", firm.config, ...options), "");
   await start(firm);
 }
 

@@ -13,8 +13,11 @@ import { PortRange } from "../ports.js";
 const FIRST_PORTS = { "0.1.0": 18_700, "5c0b2fb9": 18_800, "5c0b2fb9-busy": 18_900, "0.2.0": 18_600, c65f484a: 18_500, "0.3.0": 18_400 };
 /** Their gateways held money in outputs, so their books need an upgrade. */
 export const BEFORE_ACCOUNTS = ["0.1.0", "5c0b2fb9"];
-export const RELEASES = [...BEFORE_ACCOUNTS, "0.2.0", "c65f484a"];
+export const BEFORE_CHECKPOINTS = [...BEFORE_ACCOUNTS, "0.2.0", "c65f484a"];
+export const RELEASES = [...BEFORE_CHECKPOINTS, "0.3.0"];
 export const POSTGRES_DUMP = "north.sql";
+/** In the folder of a firm whose release had them. */
+export const CHECKPOINT = "checkpoint";
 const RULES = `
 approval_above = { USD = "100" }
 customer_daily_limits = { USD = "500" }
