@@ -647,3 +647,10 @@ Only their author has read these changes.
 
 That test once waited in vain for "the lie is answered". We traced it by reading, and could not make it happen again. The claim was deleted only from the database, and the liar's first gateway still had it in memory. So that gateway posted the second refund as a contradiction, and its twin as an open transfer.
 If the twin saves the ledger that opens the transfer and the first gateway saves the one that cancels it, the database has a transfer that never ends. Once the twin's memory starts again from there, the key gets `try_later` for ever. Twins differ like that only after someone has edited their tables.
+
+A second reader found `holds`, `view_key` and `sound_books_reconcile` as strict as before, and these two looser.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| The first `PUT` after a setback, in `campaign.js` | It is repeated while it gets `try_later`, since a gateway that was frozen learns only then that its database was down. At first any error was repeated | **Slightly looser**: any other error still fails the run |
+| The simulator's oracle of early listing | Its bound follows [the new early share](../an-orders-wait.md), from 128 KiB to as much as 768 | **Looser by design.** Only a unit test checks that the share is cut back after overdue batches |

@@ -198,7 +198,12 @@ async function injectSetbacks({ firms, payments }, count, random, { remittances,
     for (const gateway of gateways) await claim(gateway);
     await firm.ready();
     // A gateway that was frozen while its database was down learns of that only now, and may say `try_later`.
-    await eventually("it takes a newcomer", () => firm.addCustomer(`newcomer-${turn}`));
+    let reply;
+    await eventually("it takes a newcomer", async () => {
+      reply = await firm.send("PUT", `/v1/customers/newcomer-${turn}`, {}).catch((error) => ({ body: { message: error.message } }));
+      return reply.body.code !== "try_later";
+    });
+    assert.equal(reply.status, 200, JSON.stringify(reply.body));
     await firm.addCustomer(`newcomer-${turn}`, {}, { KES: "1000" });
     // Seeds are kept apart from the machine, so only an image would lose one.
     await Promise.all([kind.includes("image") || firm.changeSeed(), sleep(1_000 + 2_000 * random())]);
