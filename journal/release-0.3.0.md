@@ -35,7 +35,7 @@ One run, from `c65f484a` to `e0852ec0`, at 200 orders a second on one crowded ma
 | Records, the worst of three firms | 0.13 | 0.23 | 0.54 |
 | After | 0.10 | 0.19 | 0.21 |
 
-Two earlier runs after the mend passed too, at 100 and 40 a second. In the latter, east kept its old gateway until the others had protocol 4 and version 2. The worst p99 there was 1.74 s, during a move of the records.
+Three other runs after the mend passed too, at 40, 60 and 100 a second. In the first two, east kept its old gateway until the others had protocol 4 and version 2, and in the second we counted 19 guards in 40 ledgers meanwhile. The worst p99 of those runs was 1.74 s, during a move of the records.
 
 ## The rest
 
@@ -45,7 +45,7 @@ Two earlier runs after the mend passed too, at 100 and 40 a second. In the latte
 | Kills | A migration halfway, with its database, and first starts, `rotate` and `rebuild` after seven delays from 10 to 640 ms. No answer changed |
 | The tutorial of `c65f484a` | Every command works. One prints `{"name":null}` for the payee, which is the changelog's step 3 |
 | The command line and both OpenAPI documents | No command, option, route or field of `c65f484a` is gone |
-| Installing | From a `file://` Git URL, the program pays a remittance and the SDK an exchange. |
+| Installing | From a `file://` Git URL, the program pays a remittance and the SDK an exchange. The archive of `scripts/release` confirms a payment, and its SDK imports |
 | A reading of the compact records' decoder and of the checkpoint's file | No input was found that panics or is misread. A new test changes each byte of a checkpoint, and cuts it at each length. A refusal's four spare flags are ignored, so a later form needs a first byte of its own |
 
 ## Left out
