@@ -221,7 +221,8 @@ func scopesAndPartnersAreEnforced(t *trial) {
 		"payment-requests": object{"to": "1", "amount": "1", "asset": "USD"}, "pay": object{"from": "1", "qr": "1", "amount": "1", "asset": "USD"},
 		"holds": order("1", public(thief), "1"), "capture": object{}, "void": object{}, "cancel": object{}, "orders": object{"orders": []object{}},
 		"erasure": object{}, "approve": object{}, "reject": object{}, "pause": object{}, "resume": object{}, "retry": object{},
-		"controls": object{"blocked": false, "daily_limits": object{}}, "1": object{}, "KES": object{"rate": "1"}, "complete": object{"note": "1"}, "USD": object{"below": "1"}}
+		"controls": object{"blocked": false, "daily_limits": object{}}, "1": object{}, "KES": object{"rate": "1"}, "complete": object{"note": "1"}, "USD": object{"below": "1"},
+		"recalls": object{"reason": "FRAD"}, "withdraw": object{}, "lock": object{}, "extend": object{}, "return": object{"amount": "1"}, "refuse": object{"code": "AM04"}}
 	for _, o := range operations(sender.url) {
 		o.path = strings.NewReplacer("/days/1", "/days/2027-01-01", "/rates/1/1", "/rates/USD/KES", "/thresholds/1/1", "/thresholds/1/USD").Replace(o.path)
 		if o.path == "/ready" {
