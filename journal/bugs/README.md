@@ -685,5 +685,6 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [2401](bug-2401-abandoned-reads-filled-the-database.md) | Reads that were given up took all of PostgreSQL's connections |
 | [2402](bug-2402-a-slow-download-was-cut.md) | A slow download was cut as idle |
 | [2403](bug-2403-a-change-made-a-twins-details-stay-lost.md) | A change made details that only a twin had stay lost |
-| [2404](bug-2404-a-new-key-left-a-firm-behind.md) | A firm that replaces its only validator's key stays behind (open) |
+| [2404](bug-2404-a-new-key-left-a-firm-behind.md) | The simulator kept a new validator blocked after its disk was well (open) |
 | [2405](bug-2405-a-transfers-bytes-get-no-final-answer.md) | A transfer's bare bytes get no final answer after clocks leap (open) |
+| [2406](bug-2406-a-twin-is-taken-for-a-rival.md) | A gateway that has skipped ledgers takes its twin for a rival (open) |
