@@ -20,6 +20,7 @@ Records of testing and reading, most of them by someone who had not written the 
 | [promises-at-303143b2](promises-at-303143b2.md) | The same again, after more mends |
 | [promises-at-bac38c5d](promises-at-bac38c5d.md) | The recorded runs alone, before the mend of bug 1680 |
 | [promises-at-68c05681](promises-at-68c05681.md) | A verdict on each promise again, which found bugs 1701 to 1704 |
+| [promises-at-cfa89dfe](promises-at-cfa89dfe.md) | A verdict on each promise of release 0.3.0, and fresh seeds of both simulators |
 | [seeds-at-303143b2](seeds-at-303143b2.md) | More fresh seeds, and the one that failed |
 | [seeds-and-the-lab-at-b1076c98](seeds-and-the-lab-at-b1076c98.md) | Fresh seeds of the simulator, and why the lab's tests fail on an overloaded machine |
 | [tests-after-the-one-queue](tests-after-the-one-queue.md) | An independent reading of 117 changed files of tests, of which four were looser |

@@ -638,7 +638,7 @@ These verdicts are model-labelled. The reader wrote none of these changes and re
 
 ## With the mends of bugs 1149 and 2400 to 2403
 
-Only their author has read these changes.
+The independent tester has read these changes, and ran none. It finds no assertion weakened, but `sound_books_reconcile` no longer covers version 2 of the records.
 
 | Test | What changed | Verdict |
 | --- | --- | --- |
