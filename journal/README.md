@@ -164,6 +164,7 @@ Records that decide nothing have folders and indexes of their own: [bugs](bugs/R
 | [an-orders-way-in-and-out](an-orders-way-in-and-out.md) | Keep personal details in memory until any erasure, write fresh webhooks from there, and shed orders only for waits that stand |
 | [an-orders-wait](an-orders-wait.md) | A firm's early share grows with its steady flow, an offer begins while its partner is confirmed, and a small payout takes one ledger less. What is left of a remittance's wait |
 | [the-engine-at-full-size](the-engine-at-full-size.md) | No decision: 15,000 orders a second hold within 2.4 s, and at 20,000 the largest firm's gateway falls behind |
+| [the-release-at-full-size](the-release-at-full-size.md) | The ladder and the faults on the last programs: no violation, and every bound on waits is missed |
 | [what-gives-out-at-20000](what-gives-out-at-20000.md) | The door shed for waits and not for work. Requests got threads of their own, and batches overlap |
 | [saves-that-overlap](saves-that-overlap.md) | The next save inserts its new rows on a second connection. Saves take half as long, but the highest rate did not rise |
 | [the-switch-to-the-engine](the-switch-to-the-engine.md) | The engine runs over SQL's tables. The private log, the embedded store and the filling, which the next four entries describe, were taken out |

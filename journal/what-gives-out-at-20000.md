@@ -18,6 +18,8 @@ One machine cannot say, since there all firms share a disk and the cores. Nodes 
 3. **A number is kept for 4 s, and read again if a request comes in its last 2 s.** The cost is that twins can disagree for 4 s, and not 2, about a number whose details a failover has lost.
 4. **A turn takes up to eight appends, and not four.** After the first three changes, turns at 25,000 averaged 985 requests, and over a third of those at 20,000 had all four.
 
+A fifth, to the door, came from [the runs at full size](the-release-at-full-size.md#under-faults).
+
 **They were not timed apart.** The host withheld between 1 and 53% of the gateway's processor time, changing within a run, and that moves every figure more than any one change does.
 
 | One run each | Before | With 1 to 3 | The same, with huge pages |

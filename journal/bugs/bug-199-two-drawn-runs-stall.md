@@ -24,3 +24,5 @@ The slow slots of seed 7304269 are not mended.
 
 **Tried, and left out.** In `ask_further`, the first relay added all watchers but itself and its asker to the `unheard`, and asked only if some of those that it does not hear were validators. The staged test then passed, and so did the seeds 0 to 2049.
 But summaries then name watchers, which they never did, and drawn runs move. There was no time for a campaign of fresh seeds, or for the simulator's other tests.
+
+Seed 2701120349 looks like these, and fails at `c65f484a` too. An independent test found it among 10,000 fresh ones. It was not traced.
