@@ -2,7 +2,7 @@
 
 **The questions.** What do [the last mends](what-gives-out-at-20000.md) give at full size? And with freezable assets, an audit log and TLS, what happens while a region loses power, four top firms lie, a gateway dies, and databases fail over or lose power?
 
-**The answers.** No run had a violation. Every bound on waits is missed, and 20,000 orders a second do not hold. These runs cannot show a gain over [the earlier ones](the-engine-at-full-size.md), and their waits are longer. Their host withheld 10 to 50% of the gateways' processor time, and we have no such figure for the earlier runs' gateways.
+**The answers.** No run had a violation. Every bound on waits is missed, and 20,000 orders a second do not hold. These runs cannot show a gain over [the earlier ones](the-engine-at-full-size.md), and their waits are longer. Their host withheld 10 to 50% of the gateways' processor time, and we have no such figure for the earlier runs' gateways. [On one quiet machine](#in-turn-on-one-quiet-machine), the new build does beat both earlier ones.
 
 The method is that of those runs: 137 nodes of two cores, outer links of 100 Mbit/s each way, four gateways of eight cores with two million customers, and machines of their own for the two largest firms' databases. Waits are from one order in 26 or 27.
 
@@ -51,7 +51,33 @@ This is the last of them. From 20,000 on many orders are refused, so the figures
 | m01, saving: mean ms, times a second | 440.6, 2 | 326.9, 2 | 426.2, 2 | 831.0, 1 | 1076.1, 1 | 1282.8, 1 | 933.3, 1 |
 | m01, webhook: mean ms, times a second | 2.6, 9 | 3.5, 16 | 3.4, 28 | 5.6, 37 | 7.0, 30 | 5.8, 29 | 4.2, 26 |
 
-We did not run without the cap on links, since the fullest outer link was about a third full.
+We did not run without the cap on links, since the fullest outer link was about a third full. Nor did we run bursts of 30,000, since a steady 20,000 does not hold. A run of `5679c393` on the same machines was void, because we gave it too little time to load its customers.
+
+## In turn, on one quiet machine
+
+This is the only fair comparison of builds. It is `trellis-lab run --network networks/small.toml --workload workloads/scheme.toml --wallets 0.1 --time 0.2` on 32 cores, with the commits in turn. `3e176430` has every change to speed. No run had a violation. Cells have the p50 and p99 in seconds.
+
+| 20,000 a second, and bursts of 30,000 | Within a firm | In bursts | Remittance | In bursts | Payout | Refusals for overload |
+| --- | --- | --- | --- | --- | --- | --: |
+| `5679c393` | 1.54, 25 | 1.94, 13 | 2.45, 30 | 3.13, 25 | 5.3, 8.0 | 430,837 |
+| | 1.02, 1.61 | 1.24, 15 | 1.57, 2.12 | 2.09, 15 | 4.1, 5.9 | 204,496 |
+| | 1.01, 2.63 | 1.59, 19 | 1.47, 2.63 | 2.33, 20 | 3.8, 7.8 | 271,362 |
+| `3e176430` | 0.95, 2.17 | 2.77, 9.5 | 1.40, 3.43 | 4.56, 11 | 2.6, 8.6 | 113,733 |
+| | 0.87, 1.21 | 1.27, 2.29 | 1.25, 1.64 | 2.03, 2.83 | 2.4, 3.4 | 0 |
+| | 1.00, 1.44 | 2.06, 9.2 | 1.48, 1.95 | 2.98, 11 | 2.9, 5.6 | 108,535 |
+
+The p99 in bursts and the refusals are better in every run. The steady p99 is not shown to be, and the p50 in bursts is mostly worse, since the door now lets more queue. An order is no cheaper: 440 to 450 µs in the largest gateway, and 300 to 310 in its database. The host withheld 1 to 3% from the old runs, and at most 1% from the new.
+
+| With `--rate 0.5` | Within a firm | In bursts | Remittance | In bursts | Payout | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `c65f484a` | 2.12, 7.65 | 3.11, 12 | 2.27, 5.39 | 8.25, 21 | 6.5, 24 | 8 misses |
+| | 1.68, 2.56 | 2.15, 5.57 | 1.51, 1.92 | 2.53, 3.68 | 5.1, 10 | 8 misses |
+| | 1.89, 3.23 | 2.43, 6.72 | 1.80, 2.57 | 2.94, 4.68 | 6.4, 13 | 8 misses |
+| `3e176430` | 0.69, 0.84 | 0.75, 1.02 | 0.91, 1.16 | 1.01, 1.39 | 1.9, 2.1 | 1 miss |
+| | 0.66, 0.80 | 0.68, 0.83 | 0.87, 1.09 | 0.90, 1.13 | 1.7, 2.1 | Passed |
+| | 0.68, 0.81 | 0.73, 1.07 | 0.89, 1.11 | 0.98, 1.38 | 1.8, 2.2 | 1 miss |
+
+At that rate the largest gateway is no cheaper for an order than the old one, at 670 to 690 µs against 620 to 640. Its database takes 500 against 660 to 700.
 
 ## Under faults
 
@@ -61,14 +87,15 @@ The workload is `scheme-full-size-faults.toml`, at 10,000 orders a second. The 1
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | The door goes by a batch's own time | 1.6, 11 | 1.7, 8.5 | 2.1, 11 | 2.8, 30 | 8.1, 30 | 8.8, 30 | 9.0, 30 |
 | The same machines, with room for batches to grow (`49e74d0b`) | 1.3, 2.3 | 1.7, 3.3 | 2.2, 9.8 | 2.5, 30 | 3.1, 30 | Void | Void |
+| `bfae1be6`, on the machines of the last ladder | 2.1, 4.0 | 2.6, 21 | 2.2, 5.0 | 2.7, 30 | 3.9, 30 | 4.2, 30 | 2.5, 4.7 |
 
-In the second run that database did not listen again after its loss of power, and we had not kept its log. The slowest node of the region caught up in 12 and 13 s.
+In the second run that database did not listen again after its loss of power, and we had not kept its log. In the third it was back after 5 s, and every order of the last phase was done. The host withheld 5 to 22% from the median machine in that run, and ledgers fell to 4.2 a second. In the first two, the slowest node of the region caught up in 12 and 13 s.
 
 **The first run found a door that shed for nothing.** It named the database 475 times, whose machine was half idle, and m01 decided 4,800 requests a second of 6,500. A batch that took 100 ms longer than the quickest counted as an overload, but group commit meets more load with longer batches. Now a request may wait 400 ms more before that counts. The door then named the database 34 times, and m01 decided 6,100 to 6,700 through the faults. The host also withheld less from m01 in that run.
 
 ## What stands in the way
 
-- **The rate: steps in series.** A ledger is read, promised and posted before the next, a turn is decided and then committed, and each step crosses threads or the network. At 15,000 a posting takes over 100 ms. So a gateway stops at 9,000 to 13,000 requests a second with a third of its cores idle, and at the lower figure when its host withholds a fifth. The largest firm needs 13,000, and 19,500 in a burst.
+- **The rate: steps in series.** A ledger is read, promised and posted before the next, a turn is decided and then committed, and each step crosses threads or the network. At 15,000 a posting takes over 100 ms. So a gateway stops at 8,000 to 14,000 requests a second with a third of its cores idle, and at the lower figure when its host withholds a fifth. The largest firm needs 13,000, and 19,500 in a burst.
 - **The wait: a remittance's path.** The farthest pair of firms needs [about 1.0 s](an-orders-wait.md) for distance and pace alone. Three commits in series and two waits for the engine come on top. So 1.3 s at p99 needs a shorter protocol between firms, and no tuning will reach it.
 - **Recovery: refused orders go last.** They get three quarters of a bulkhead's places, which are what it ends in 3 s. So while remittances take over about 2.5 s, new ones fill that share, and one that was refused in a gateway's restart is given up after 30 s. That is the p99 of 30 above, by reading the rule. It is not mended: an equal share would make new orders wait after every overload.
 - **Not the links or the nodes.** A median node used a quarter of a core.
