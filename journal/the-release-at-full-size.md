@@ -86,10 +86,10 @@ The workload is `scheme-full-size-faults.toml`, at 10,000 orders a second. The 1
 | A remittance's p50 and p99, s | Calm | A region | Liars | A gateway dies | Failover | A database loses power | Calm again |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | The door goes by a batch's own time | 1.6, 11 | 1.7, 8.5 | 2.1, 11 | 2.8, 30 | 8.1, 30 | 8.8, 30 | 9.0, 30 |
-| The same machines, with room for batches to grow (`49e74d0b`) | 1.3, 2.3 | 1.7, 3.3 | 2.2, 9.8 | 2.5, 30 | 3.1, 30 | Void | Void |
+| The same machines, with room for batches to grow | 1.3, 2.3 | 1.7, 3.3 | 2.2, 9.8 | 2.5, 30 | 3.1, 30 | Void | Void |
 | `bfae1be6`, on the machines of the last ladder | 2.1, 4.0 | 2.6, 21 | 2.2, 5.0 | 2.7, 30 | 3.9, 30 | 4.2, 30 | 2.5, 4.7 |
 
-In the second run that database did not listen again after its loss of power, and we had not kept its log. In the third it was back after 5 s, and every order of the last phase was done. The host withheld 5 to 22% from the median machine in that run, and ledgers fell to 4.2 a second. In the first two, the slowest node of the region caught up in 12 and 13 s.
+In the second run that database did not listen again after its loss of power, and we had not kept its log. In the third it was back after 5 s, and every order of the last phase was done. The host withheld 5 to 22% from the median machine in that run, and ledgers fell to 4.2 a second. The region's slowest node caught up in 12, 13 and 16 s.
 
 **The first run found a door that shed for nothing.** It named the database 475 times, whose machine was half idle, and m01 decided 4,800 requests a second of 6,500. A batch that took 100 ms longer than the quickest counted as an overload, but group commit meets more load with longer batches. Now a request may wait 400 ms more before that counts. The door then named the database 34 times, and m01 decided 6,100 to 6,700 through the faults. The host also withheld less from m01 in that run.
 

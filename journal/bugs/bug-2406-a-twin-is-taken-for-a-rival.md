@@ -31,3 +31,5 @@ A gateway warns and fails `/ready` only after five such losses with no append ac
 | Keep ended rows for longer | They may name phone numbers, and an exchange can be later than any bound |
 
 **It has no test** but that seed at that commit.
+
+At `e0852ec0`, the seeds 2701120138 and 2701120919 give the same message.
